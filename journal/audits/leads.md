@@ -6,11 +6,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 The leads about damaged and restored disks [are closed](../decisions/evidence-of-damaged-disks.md).
 
-One needs an etcd that went backwards. If `store/` alone is restored from a discarded history and is ahead of the log, `NodeStorage::open` opens the log at that store's LSN before it rejects the store.
-The node then has neither the frames nor a store for the gap, but counts it as verified, and may acknowledge it. Comparing the store's claim id with the saved record before `open_log` should prevent that.
-
-Another needs a store that loses the end of its `MANIFEST`. It keeps newer parts of the id filter, which [could hide an id](../decisions/store-partitions.md#what-remains) if a later checkpoint ended at exactly
-their position. A checkpoint id in the filter's files would close it.
+So are those about [a store of another history that is ahead of the log](../decisions/evidence-of-damaged-disks.md#a-store-of-another-history) and about [filter files that outlive their checkpoint](../decisions/store-partitions.md#checkpoint-ids).
 
 Those about the examples ended with their failover wrappers, which [the gateway](../decisions/gateway.md) replaced.
 

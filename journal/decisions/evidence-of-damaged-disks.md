@@ -77,7 +77,11 @@ But the result would be wrong balances without any alert, if a frame starts at t
 | A file in `store/` with the claim of each epoch | Adds a sync to every failover |
 | **The store's state has the claim id of its last frame** | Chosen. The open compares it with the saved record, and with the log's last frame if that has the same epoch. Such a store counts as corrupt (`trust_store_of_other_claim`) |
 
-It stays unrecognized if `state` is lost too, and the log ends in another epoch than the store or has no intact last frame.
+The first version compared only after it had opened the log at the store's LSN. A unit test reproduced the suspected result: with a store ahead of the log, the node rejected the store, but reported 7,720 as verified while its frames ended at 2,600.
+The comparison with the record now comes first (`open_log_at_store_of_other_claim`).
+
+If `state` is lost too, a log that ends below the store or in another epoch shows no claim, and the node kept such a store. Each later record is now compared with it, and a difference restarts the node before it follows that record (`keep_store_of_other_claim`).
+By reading, one case remains: if the log's segments are lost as well, the first open creates an empty segment at the store's LSN, which outlasts the restart. That node has recorded a loss, and its log has no upper bound.
 
 ## The inherited bound
 

@@ -61,6 +61,22 @@ and a partition with an open reservation must stay. The digest must omit ids bel
 | Damaged or missing partition | `kCorruption`: [replace the store, keep the log](repair-in-place.md) |
 | Log damage between the durable and applied positions | Repaired from a peer as before, but that range is now up to 4 GiB instead of 512 MiB. The proposed immediate checkpoint was not built |
 
+## Checkpoint ids
+
+With partitions, a log position no longer determines the ids in `transfer`. A store that lost the end of its `MANIFEST` kept filter parts of the lost checkpoint, and accepted them if a later one ended at the same position.
+They could then hide an id, which would be booked twice. An audit had found the same for the journal.
+
+Each attempt at a checkpoint now draws a random id, and writes it atomically with `state`. The filter's files name `(checkpoint_id, lsn)` instead of `(epoch, lsn)`.
+So each file states a fact about one set of ids, which no crash, rollback or mixture of files can make false.
+
+| Option | Verdict |
+|---|---|
+| Delete the parts that are ahead of the store at each open | Needs a durable deletion before the first checkpoint, and misses restored files |
+| The id in `StorageState` | It differs between replicas, and between the applied and the durable state |
+| **A key of its own, and the id in the epoch's field** | Chosen. The layouts stay, so the filter of an earlier release loads without a scan: a store without the key uses its epoch |
+
+That replaced `remove_stale_records`, and a failure of the journal no longer fails a checkpoint. `PartsOfALostCheckpointHideNoIdOfAnotherOneAtTheSamePosition` checks both ways of writing one.
+
 ## Measurements
 
 An otherwise idle 32-core AMD machine, tmpfs, no link-time optimization, three alternating runs. Old is d86af6ac and new is 68404b24. The model and the cluster ran at the same time.
@@ -105,7 +121,7 @@ They ran while the development machine had a load average of 50 to 290 on 32 cor
 |---|---|
 | `FullDiskDeathTest` | Found a bug before the merge: after space returned, `write` reported the previous attempt's error. It now waits for a new attempt |
 | Independent test: `backup` under `payload_storage = "blob"` and `payload_retention` | Found a bug: `backup` succeeded, and `restore` refused its output. `write` deleted payload files below the applied expiry, while the copy had the older durable state. Deletion now follows the durable expiry, at most one idle flush (10 s) later. `PayloadsAreDeletedOnlyOnceTheirExpiryIsDurable` checks it |
-| [Audit](../audits/store-and-site-return.md) of the filter's journal | Found a bug by reading: two attempts at one checkpoint can put different ids in partitions, so a record from before a crash could hide ids if the second attempt failed to replace it. Such a checkpoint now removes the old journal durably, or fails. `RecordFromBeforeACrashIsNotLoadedAfterItsBatchIsRepeatedWithoutTheJournal` and `RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotReplaceIt` check it |
+| [Audit](../audits/store-and-site-return.md) of the filter's journal | Found a bug by reading: two attempts at one checkpoint can put different ids in partitions, so a record from before a crash could hide ids if the second attempt failed to replace it. [Checkpoint ids](#checkpoint-ids) exclude that. `RecordFromBeforeACrashIsNotLoadedAfterItsBatchIsRepeatedWithoutTheJournal` and `RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotReplaceIt` check it |
 | Storage cluster tests | 14 failed in a run that was stopped after 86% at a load of 270, without their output. 13 of them passed at a lower load. A run of the 50 repair, replacement and volume tests had three failures: two closed connections and a connection timeout. The clusters of the first two had replaced primaries that were slow or stalled. All three passed at a load near 60, which does not replace a run on an idle machine |
 | Black box, seed 3301, 150 s, UUIDv7 ids, `max_replay_bytes=24MiB` | Its layout stores payloads in blob files, so it wrote no partition. No lost, repeated or wrong result in 520,000 transfers, with a power loss of every node. **It failed** two timing promises: `slow_primary` and `needless_switchover`. Not compared with the old build |
 | Black box, seed 3302, 70 s, only `reboot_with_absent_node` and `kill_gateway_during_failover`, `max_replay_bytes=48MiB` | Passed: 360,000 transfers, with partitions on the disks |
@@ -135,5 +151,3 @@ None of these was built.
 - RocksDB's table builder is about 40% of a partition's checkpoint. Many rows in one value would avoid it.
 - Partitions are never merged. A short `payload_retention` or little memory makes them as small as 20,000 rows, and RocksDB's cost for each change of its files grows with their number.
 - An open snapshot keeps its pending runs. `ScanCursors` counts them, but `memory_bytes` does not.
-- By reading: a store that loses the end of its `MANIFEST` returns to an earlier state, and keeps filter parts from the later one. They would be accepted if a checkpoint
-  ended at exactly their position again, with other partitions, before they were rejected or rewritten. An id of the checkpoint in the state and in each part would exclude that.

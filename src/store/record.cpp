@@ -24,9 +24,7 @@ char* write_string(char* output, std::string_view bytes) {
 
 bool has_payload(const Change& change) { return !change.payload.bytes.empty(); }
 
-// Sets `encoding` for a payload from `table`.
-bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, Change& change,
-                   log::PayloadEncoding& encoding) {
+bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, Change& change) {
   const std::uint8_t tag = reader.read_byte();
   const unsigned flags = tag & ~kSpaceMask;
   if ((tag & kSpaceMask) >= kKeySpaceCount) return false;
@@ -44,7 +42,6 @@ bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, 
     } else if (table->has_payload()) {
       const log::RecordPayload payload = table->take_payload();
       change.payload = {payload.bytes, payload.checksum};
-      encoding = payload.encoding;
     }
     if (change.payload.bytes.empty() || change.payload.bytes.size() > kMaxPayloadBytes) return false;
   }
@@ -159,11 +156,8 @@ Result<> decode_record(std::string_view record, std::vector<Change>& changes) {
   }
   for (ByteReader reader(content); !reader.get_remainder().empty();) {
     const std::size_t offset = reader.get_remainder().data() - record.data();
-    auto encoding = log::PayloadEncoding::kPlain;
-    if (!decode_change(reader, table, changes.emplace_back(), encoding))
+    if (!decode_change(reader, table, changes.emplace_back()))
       return make_error("record of {} bytes has a malformed change at offset {}", record.size(), offset);
-    if (encoding != log::PayloadEncoding::kPlain)
-      return make_encoding_error(static_cast<std::uint8_t>(encoding));
   }
   if (table && table->has_payload())
     return make_error("record of {} bytes has a payload that no change uses", record.size());

@@ -11,21 +11,16 @@
 
 namespace sitelog::log {
 
-// The numbers are part of the format. A frame is valid with any number; the store refuses an unknown one.
-enum class PayloadEncoding : std::uint8_t { kPlain = 0 };
-
 struct RecordPayload {
-  std::string_view bytes;      // As stored, that is, encoded.
+  std::string_view bytes;
   std::uint64_t checksum = 0;  // XXH3-64 of `bytes`.
-  PayloadEncoding encoding = PayloadEncoding::kPlain;
 };
 
 // Reads the payloads of one record, in order.
 class PayloadTable {
  public:
   static constexpr std::size_t kSizeOffset = 8;
-  static constexpr std::size_t kEncodingOffset = 12;
-  static constexpr std::size_t kEntryBytes = 13;
+  static constexpr std::size_t kEntryBytes = 12;
   static constexpr std::size_t kCountBytes = sizeof(std::uint32_t);
 
   // Both return the address after the bytes that they wrote.
@@ -33,7 +28,6 @@ class PayloadTable {
     const auto byte_count = static_cast<std::uint32_t>(payload.bytes.size());
     std::memcpy(output, &payload.checksum, sizeof payload.checksum);
     std::memcpy(output + kSizeOffset, &byte_count, sizeof byte_count);
-    output[kEncodingOffset] = static_cast<char>(payload.encoding);
     return output + kEntryBytes;
   }
   static char* write_count(char* output, std::uint32_t payload_count) {
@@ -66,8 +60,7 @@ class PayloadTable {
   // Requires has_payload().
   RecordPayload take_payload() {
     const RecordPayload payload{payloads_.substr(0, load_value<std::uint32_t>(entries_.data() + kSizeOffset)),
-                                load_value<std::uint64_t>(entries_.data()),
-                                static_cast<PayloadEncoding>(entries_[kEncodingOffset])};
+                                load_value<std::uint64_t>(entries_.data())};
     entries_.remove_prefix(kEntryBytes);
     payloads_.remove_prefix(payload.bytes.size());
     return payload;

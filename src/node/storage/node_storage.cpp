@@ -52,6 +52,9 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   *node->initial_state_.mutable_owner() = *owner;
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(options.directory / "log"));
   SITELOG_RETURN_IF_ERROR(node->choose_store(store));
+  // Otherwise: such a store is ahead of the log, which then opens at the store's LSN. The node has neither
+  // the frames nor a store for the gap, but reports it as verified.
+  if (!is_mutated("open_log_at_store_of_other_claim")) node->reject_store_of_other_history();
   SITELOG_RETURN_IF_ERROR(node->open_log(options));
   node->reject_void_store();
   node->reject_store_of_other_history();
@@ -211,16 +214,22 @@ bool NodeStorage::has_log_of_other_history(const consensus::ClusterRecord& recor
          !is_mutated("trust_log_of_other_claim");
 }
 
+bool NodeStorage::has_store_of_other_history(const consensus::ClusterRecord& record) const {
+  const store::StorageState state = store_->get_applied_state();
+  return has_other_claim(record, state.position.epoch, state.claim_id) &&
+         !is_mutated("trust_store_of_other_claim");
+}
+
 // Otherwise: only `store/` is restored from such a history. If a frame starts at its LSN, the node replays
 // the log on top of discarded writes, and serves them.
 void NodeStorage::reject_store_of_other_history() {
   const store::StorageState state = store_->get_applied_state();
-  const log::OpenReport& report = log_->get_open_report();
-  // The log shows the claim if `state` is lost.
+  // Once it is open, the log shows the claim if `state` is lost.
+  const log::OpenReport report = log_ ? log_->get_open_report() : log::OpenReport{};
   const bool contradicts_log = state.claim_id != 0 && report.end_claim_id != 0 &&
                                report.end_position.epoch == state.position.epoch &&
                                report.end_claim_id != state.claim_id;
-  if ((!contradicts_log && !has_other_claim(initial_state_.record(), state.position.epoch, state.claim_id)) ||
+  if ((!contradicts_log && !has_store_of_other_history(initial_state_.record())) ||
       is_mutated("trust_store_of_other_claim"))
     return;
   store_error_ = {fmt::format("its store is at position {} of another history, with claim_id={:016x}",
@@ -367,6 +376,9 @@ Result<> NodeStorage::write_missing_owner_files(const consensus::DataOwner& owne
 
 Result<NodeStorage::Truncation> NodeStorage::truncate_to_history(const consensus::ClusterRecord& record) {
   if (consensus::is_cut_by_force(record, end_position_) || has_log_of_other_history(record))
+    return Truncation::kNeedsRestart;
+  // Otherwise: `state` lacked that claim at the open, and the log ends below the store, so it showed none.
+  if (has_store_of_other_history(record) && !is_mutated("keep_store_of_other_claim"))
     return Truncation::kNeedsRestart;
   SITELOG_RETURN_IF_ERROR(drop_void_log(record));
   SITELOG_RETURN_IF_ERROR(drop_void_faulty_range(record));

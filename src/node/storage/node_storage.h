@@ -120,6 +120,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   void reject_store_of_other_history();
   void update_void_check(const consensus::ClusterRecord& record);
   bool has_log_of_other_history(const consensus::ClusterRecord& record) const;
+  bool has_store_of_other_history(const consensus::ClusterRecord& record) const;
   Result<> check_payloads();
   bool is_log_directory_missing() const;
   std::string find_reset_reason(Position applied_position) const;

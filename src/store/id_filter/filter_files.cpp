@@ -20,10 +20,10 @@ struct PartHeader {
   std::uint64_t seed;
   std::uint64_t filter_bytes;
   std::uint64_t offset;  // Of this part in the filter.
-  Position position;
+  FilterPosition position;
 };
 
-std::optional<Lsn> get_part_lsn(const std::optional<Position>& position) {
+std::optional<Lsn> get_part_lsn(const std::optional<FilterPosition>& position) {
   return position ? std::optional(position->lsn) : std::nullopt;
 }
 
@@ -44,7 +44,8 @@ FilterFiles::FilterFiles(env::FileSystem& file_system, const std::filesystem::pa
       part_bytes_(part_bytes),
       journal_(file_system, directory, seed) {}
 
-Result<> FilterFiles::append_batch(Position begin, Position end, std::span<const std::uint64_t> hashes) {
+Result<> FilterFiles::append_batch(FilterPosition begin, FilterPosition end,
+                                   std::span<const std::uint64_t> hashes) {
   const std::lock_guard file_lock(file_mutex_);
   Result<> result = journal_.append_batch(begin, end, hashes);
   const std::lock_guard lock(mutex_);
@@ -53,11 +54,6 @@ Result<> FilterFiles::append_batch(Position begin, Position end, std::span<const
   budget_bytes_ = std::min(budget_bytes_ + (hashes.size() + 8) * kPartBytesPerId,
                            part_bytes_ * std::max<std::size_t>(part_positions_.size(), 1));
   return result;
-}
-
-Result<> FilterFiles::remove_stale_records() {
-  const std::lock_guard file_lock(file_mutex_);
-  return journal_.remove_stale_records();
 }
 
 Result<> FilterFiles::link_files(const std::filesystem::path& target_directory) {
@@ -82,11 +78,11 @@ Result<std::uint64_t> FilterFiles::read_filter_byte_count() const {
 }
 
 Result<> FilterFiles::read_parts(KeyFilter& filter, const std::stop_token& stop_token) {
-  std::vector<std::optional<Position>> positions(count_parts(filter));
+  std::vector<std::optional<FilterPosition>> positions(count_parts(filter));
   std::atomic<std::size_t> next_index = 0;
   const auto copy_next_parts = [&]() -> Result<> {
     for (std::size_t index = next_index++; index < positions.size(); index = next_index++) {
-      const Result<Position> position = copy_part(index, filter);
+      const Result<FilterPosition> position = copy_part(index, filter);
       SITELOG_RETURN_IF_ERROR(position);
       positions[index] = *position;
       if (stop_token.stop_requested()) return make_error("the store is closing");
@@ -101,7 +97,7 @@ Result<> FilterFiles::read_parts(KeyFilter& filter, const std::stop_token& stop_
   return {};
 }
 
-Result<Position> FilterFiles::copy_part(std::size_t index, KeyFilter& filter) const {
+Result<FilterPosition> FilterFiles::copy_part(std::size_t index, KeyFilter& filter) const {
   const Result<Part> part = read_part(index);
   SITELOG_RETURN_IF_ERROR(part);
   const std::uint64_t filter_bytes = filter.get_byte_count();
@@ -120,16 +116,17 @@ std::size_t FilterFiles::count_parts(const KeyFilter& filter) const {
   return align_up(filter.get_byte_count(), part_bytes_) / part_bytes_;
 }
 
-Result<> FilterFiles::replay_journal(KeyFilter& filter, Position store_position) const {
-  std::vector<Position> positions;
+Result<> FilterFiles::replay_journal(KeyFilter& filter, FilterPosition store_position) const {
+  std::vector<FilterPosition> positions;
   {
     const std::lock_guard lock(mutex_);
-    for (const std::optional<Position>& position : part_positions_) positions.push_back(position.value());
+    for (const std::optional<FilterPosition>& position : part_positions_)
+      positions.push_back(position.value());
   }
-  std::ranges::sort(positions, {}, &Position::lsn);
+  std::ranges::sort(positions, {}, &FilterPosition::lsn);
   if (positions.back().lsn > store_position.lsn) {
     return make_error("a part has position {}, which is ahead of the store's {}",
-                      format_position(positions.back()), format_position(store_position));
+                      format_filter_position(positions.back()), format_filter_position(store_position));
   }
   positions.push_back(store_position);
   return journal_.read_hashes(positions,
@@ -141,14 +138,14 @@ void FilterFiles::reset_parts(const KeyFilter& filter) {
   part_positions_.assign(count_parts(filter), std::nullopt);
 }
 
-bool FilterFiles::is_save_due(Position durable_position) const {
+bool FilterFiles::is_save_due(FilterPosition durable_position) const {
   const std::lock_guard lock(mutex_);
   if (part_positions_.empty() || durable_position.lsn < gap_end_lsn_) return false;
   const std::optional<Lsn> oldest_lsn = get_part_lsn(std::ranges::min(part_positions_, {}, get_part_lsn));
   return oldest_lsn < gap_end_lsn_ || (oldest_lsn < durable_position.lsn && budget_bytes_ >= part_bytes_);
 }
 
-Result<> FilterFiles::save_part(const KeyFilter& filter, Position durable_position) {
+Result<> FilterFiles::save_part(const KeyFilter& filter, FilterPosition durable_position) {
   std::unique_lock lock(mutex_);
   const std::size_t index =
       std::ranges::min_element(part_positions_, {}, get_part_lsn) - part_positions_.begin();

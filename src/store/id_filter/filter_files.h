@@ -17,7 +17,7 @@ namespace sitelog::store {
 // store's seed and intact checksums, and the journal leads through each part's position to the store's. So a
 // missing, old, foreign or damaged file causes an error, never a false negative.
 //
-// One thread may call append_batch, remove_stale_records and link_files while another calls the others.
+// One thread may call append_batch and link_files while another calls the others.
 class FilterFiles {
  public:
   static constexpr std::uint64_t kDefaultPartBytes = 1 * kMiB;
@@ -29,12 +29,7 @@ class FilterFiles {
   std::uint64_t get_seed() const { return seed_; }
 
   // Call it before the store writes a batch. After an error, the copy is unusable until every part is saved.
-  Result<> append_batch(Position begin, Position end, std::span<const std::uint64_t> hashes);
-
-  // After an error of append_batch, the store may write that batch only once this has succeeded. Two
-  // positions do not determine the ids between them, because each attempt can put others in partitions. So a
-  // record from before a crash would hide ids if the store reached its end again without replacing it.
-  Result<> remove_stale_records();
+  Result<> append_batch(FilterPosition begin, FilterPosition end, std::span<const std::uint64_t> hashes);
 
   // Adds hard links to the current copy, which later calls do not modify, to `target_directory`.
   Result<> link_files(const std::filesystem::path& target_directory);
@@ -42,23 +37,23 @@ class FilterFiles {
   // Loading has these three steps. After the last, `filter` contains every id below `store_position`.
   Result<std::uint64_t> read_filter_byte_count() const;
   Result<> read_parts(KeyFilter& filter, const std::stop_token& stop_token);
-  Result<> replay_journal(KeyFilter& filter, Position store_position) const;
+  Result<> replay_journal(KeyFilter& filter, FilterPosition store_position) const;
 
   // Call it before saving a filter that was not loaded. All its parts are then due.
   void reset_parts(const KeyFilter& filter);
 
   // Returns whether a part is missing, or enough ids have been appended to pay for rewriting the oldest.
-  bool is_save_due(Position durable_position) const;
+  bool is_save_due(FilterPosition durable_position) const;
 
   // Saves the oldest part. `filter` must contain every id below `durable_position`, which the store must
   // reach after any crash.
-  Result<> save_part(const KeyFilter& filter, Position durable_position);
+  Result<> save_part(const KeyFilter& filter, FilterPosition durable_position);
 
  private:
   struct Part;
 
   Result<Part> read_part(std::size_t index) const;
-  Result<Position> copy_part(std::size_t index, KeyFilter& filter) const;
+  Result<FilterPosition> copy_part(std::size_t index, KeyFilter& filter) const;
   std::size_t count_parts(const KeyFilter& filter) const;
   std::filesystem::path get_part_path(std::size_t index) const;
   Result<> remove_unused_files(std::size_t part_count, std::optional<Lsn> oldest_lsn);
@@ -72,7 +67,7 @@ class FilterFiles {
   FilterJournal journal_;
 
   mutable std::mutex mutex_;  // Guards the rest. Never held during I/O.
-  std::vector<std::optional<Position>> part_positions_;
+  std::vector<std::optional<FilterPosition>> part_positions_;
   Lsn gap_end_lsn_;  // The journal lacks a batch that ends here, so parts below it are useless.
   std::uint64_t budget_bytes_ = 0;
 };

@@ -19,8 +19,8 @@ struct RecordHeader {
   std::uint64_t checksum;  // Of the rest of the record.
   std::uint32_t format_version;
   std::uint32_t hash_count;
-  Position begin;
-  Position end;
+  FilterPosition begin;
+  FilterPosition end;
 };
 
 struct Record {
@@ -59,7 +59,8 @@ std::optional<Record> read_record(ByteReader& reader, std::uint64_t seed) {
 
 }  // namespace
 
-Result<> FilterJournal::append_batch(Position begin, Position end, std::span<const std::uint64_t> hashes) {
+Result<> FilterJournal::append_batch(FilterPosition begin, FilterPosition end,
+                                     std::span<const std::uint64_t> hashes) {
   if (!file_ || begin != end_position_ || file_bytes_ >= kFullFileBytes)
     SITELOG_RETURN_IF_ERROR(create_file(begin.lsn));
   std::string record(
@@ -89,29 +90,14 @@ Result<> FilterJournal::create_file(Lsn begin_lsn) {
   SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   file_ = *file;
   file_bytes_ = 0;
-  may_have_stale_records_ = false;
   return {};
 }
 
-Result<> FilterJournal::remove_stale_records() {
-  if (!may_have_stale_records_) return {};
+Result<> FilterJournal::read_hashes(std::span<const FilterPosition> positions,
+                                    const HashVisitor& visit) const {
   const Result<FilePaths> paths = list_files();
   SITELOG_RETURN_IF_ERROR(paths);
-  // The first sync covers the removals of a failed create_file. Each file must outlast the previous one,
-  // whose last record it may replace.
-  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  for (const auto& [begin_lsn, path] : *paths) {
-    SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path));
-    SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  }
-  may_have_stale_records_ = false;
-  return {};
-}
-
-Result<> FilterJournal::read_hashes(std::span<const Position> positions, const HashVisitor& visit) const {
-  const Result<FilePaths> paths = list_files();
-  SITELOG_RETURN_IF_ERROR(paths);
-  Position position = positions.front();
+  FilterPosition position = positions.front();
   const auto skip_reached_positions = [&] {
     while (!positions.empty() && positions.front() == position) positions = positions.subspan(1);
   };
@@ -138,7 +124,7 @@ Result<> FilterJournal::read_hashes(std::span<const Position> positions, const H
   }
   if (positions.empty()) return {};
   return make_error("the journal does not lead to position {}; its intact records end at {}",
-                    format_position(positions.front()), format_position(position));
+                    format_filter_position(positions.front()), format_filter_position(position));
 }
 
 Result<> FilterJournal::remove_before(Lsn lsn) {

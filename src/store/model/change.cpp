@@ -9,12 +9,6 @@ Payload make_payload(std::string_view bytes) {
   return bytes.empty() ? Payload{} : Payload{bytes, compute_xxh3(bytes)};
 }
 
-tl::unexpected<Error> make_encoding_error(std::uint64_t encoding) {
-  return make_error(ErrorCode::kUnsupportedVersion,
-                    "a payload has the unknown encoding {}, so a later release of sitelog wrote it",
-                    encoding);
-}
-
 std::string encode_payload_expiry(Lsn lsn) {
   std::string value;
   append_varint(value, lsn.get_offset());

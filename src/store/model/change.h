@@ -66,9 +66,6 @@ struct PayloadSource {
 // Computes the checksum. Call it on an I/O thread, so that the core thread does not read the bytes.
 Payload make_payload(std::string_view bytes);
 
-// For a payload in the log or the store whose encoding is not 0, which means plain.
-tl::unexpected<Error> make_encoding_error(std::uint64_t encoding);
-
 // Identifies a payload on every replica, whichever representation holds it.
 struct PayloadReference {
   Lsn address;             // Of the payload's first byte in the log.

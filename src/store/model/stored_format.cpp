@@ -9,9 +9,6 @@ namespace {
 constexpr std::uint64_t kStoreVersion = 2;
 constexpr std::uint64_t kStoreVersionWithArchive = 3;  // Only if the log has been archived.
 constexpr std::uint64_t kStoreVersionWithoutLogTime = 1;
-// A payload's encoding is in the same varint as its size, above these bits.
-constexpr unsigned kPayloadSizeBitCount = 24;
-static_assert(kMaxPayloadBytes >> kPayloadSizeBitCount == 0);
 
 }  // namespace
 
@@ -37,10 +34,7 @@ Result<Version> decode_version(std::string_view bytes) {
   Version version;
   version.position.epoch = Epoch{reader.read_varint()};
   version.position.lsn = Lsn{reader.read_varint()};
-  const std::uint64_t payload_size = reader.read_varint();
-  if (const std::uint64_t encoding = payload_size >> kPayloadSizeBitCount; encoding != 0)
-    return make_encoding_error(encoding);
-  version.payload.size = static_cast<std::uint32_t>(payload_size);
+  version.payload.size = static_cast<std::uint32_t>(reader.read_varint());
   if (version.payload.size != 0) {
     version.payload.address = Lsn{version.position.lsn.get_offset() - reader.read_varint()};
     version.payload.checksum = reader.read_fixed64();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/system.h"
 #include "store/checkpoint/run_merger.h"
 #include "store/model/stored_format.h"
 #include "store/rocksdb/ingestion.h"
@@ -35,30 +36,44 @@ rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::string_view key_pr
   return status;
 }
 
-}  // namespace
-
-Result<StorageState> read_durable_state(rocksdb::DB& database, const CorruptionHandler& on_corruption) {
+// Returns an empty string if `key` is absent.
+Result<std::string> read_durable_value(rocksdb::DB& database, std::string_view key,
+                                       const CorruptionHandler& on_corruption) {
   rocksdb::ReadOptions options;
   options.read_tier = rocksdb::kPersistedTier;
   std::string bytes;
-  const rocksdb::Status status = database.Get(options, kStateKey, &bytes);
-  if (status.IsNotFound()) return StorageState{};
-  SITELOG_RETURN_IF_ERROR(convert_read_status(status, "read of the state", on_corruption));
-  return decode_state(bytes);
+  if (const rocksdb::Status status = database.Get(options, key, &bytes); !status.IsNotFound())
+    SITELOG_RETURN_IF_ERROR(convert_read_status(status, "read of the state", on_corruption));
+  return bytes;
 }
 
-CheckpointWriter::CheckpointWriter(Dependencies dependencies, const StorageState& state,
+}  // namespace
+
+Result<CheckpointHeader> read_durable_header(rocksdb::DB& database, const CorruptionHandler& on_corruption) {
+  const Result<std::string> state_bytes = read_durable_value(database, kStateKey, on_corruption);
+  SITELOG_RETURN_IF_ERROR(state_bytes);
+  const Result<StorageState> state = state_bytes->empty() ? StorageState{} : decode_state(*state_bytes);
+  SITELOG_RETURN_IF_ERROR(state);
+  return read_durable_value(database, kCheckpointIdKey, on_corruption).map([&](const std::string& id_bytes) {
+    // Releases before 0.4.0 had no partitions, and their filter files have the epoch as the checkpoint id.
+    return CheckpointHeader{*state, id_bytes.size() == sizeof(std::uint64_t)
+                                        ? load_value<std::uint64_t>(id_bytes.data())
+                                        : get_number(state->position.epoch)};
+  });
+}
+
+CheckpointWriter::CheckpointWriter(Dependencies dependencies, const CheckpointHeader& header,
                                    std::uint64_t filter_seed)
     : database_(dependencies.database),
       families_(dependencies.families),
       options_(dependencies.options),
-      stored_state_(state),
+      stored_header_(header),
       partitions_(load_partition_index(database_, families_[kPartitionFamilyIndex])),
       filter_files_(env::get_posix_file_system(), options_.directory, filter_seed),
-      transfer_filter_(
-          {database_, families_[kTransferFamilyIndex], [this] { return get_stored_state().position; },
-           commit_mutex_, filter_files_, options_.on_corruption, std::move(dependencies.pacer)},
-          plan_memory(options_.memory_bytes).transfer_filter_bytes) {}
+      transfer_filter_({database_, families_[kTransferFamilyIndex],
+                        [this] { return get_stored_header().get_filter_position(); }, commit_mutex_,
+                        filter_files_, options_.on_corruption, std::move(dependencies.pacer)},
+                       plan_memory(options_.memory_bytes).transfer_filter_bytes) {}
 
 Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
                                             const CheckpointBuffer::PacingFunction& pace) {
@@ -70,7 +85,11 @@ Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
   id_hashes_.clear();
   for (const PendingRow row : files[kTransferFamilyIndex].rows)
     id_hashes_.push_back(transfer_filter_.hash_id(row.get_name()));
-  return should_ingest ? ingest_rows(files, generation, pace) : flush_rows(files, generation);
+  // A checkpoint that only copies payloads changes no id, and so has no record in the filter's journal.
+  const CheckpointHeader header{generation.get_end_state(), generation.get_log_bytes() == 0
+                                                                ? get_stored_header().checkpoint_id
+                                                                : make_random_id()};
+  return should_ingest ? ingest_rows(files, generation, header, pace) : flush_rows(files, generation, header);
 }
 
 // Returns the rows of each key space, in their order, and then those of each new partition.
@@ -89,12 +108,14 @@ std::vector<CheckpointWriter::FileRows> CheckpointWriter::merge_rows(
 }
 
 Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Generation& generation,
+                                       const CheckpointHeader& header,
                                        const CheckpointBuffer::PacingFunction& pace) {
-  const StorageState& state = generation.get_end_state();
   Ingestion ingestion(database_, options_.directory);
-  rocksdb::Status status = ingestion.write_file(
-      families_[kStateFamilyIndex],
-      [&](rocksdb::SstFileWriter& writer) { return writer.Put(kStateKey, encode_state(state)); });
+  rocksdb::Status status =
+      ingestion.write_file(families_[kStateFamilyIndex], [&](rocksdb::SstFileWriter& writer) {
+        const rocksdb::Status id_status = writer.Put(kCheckpointIdKey, view_bytes(header.checkpoint_id));
+        return id_status.ok() ? writer.Put(kStateKey, encode_state(header.state)) : id_status;
+      });
   const auto total_bytes = static_cast<double>(generation.get_memory_bytes());
   std::uint64_t written_bytes = 0;
   std::uint64_t paced_bytes = 0;
@@ -111,7 +132,7 @@ Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Ge
     });
   }
   SITELOG_RETURN_IF_ERROR(convert_status(status, "write of a table file"));
-  return commit_checkpoint(state, [&]() -> Result<> {
+  return commit_checkpoint(header, [&]() -> Result<> {
     SITELOG_RETURN_IF_ERROR(convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption));
     if (files.back().family_index != kPartitionFamilyIndex) return {};
     std::shared_ptr<const PartitionIndex> partitions =
@@ -122,7 +143,8 @@ Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Ge
   });
 }
 
-Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Generation& generation) {
+Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Generation& generation,
+                                      const CheckpointHeader& header) {
   rocksdb::WriteBatch batch(/*reserved_bytes=*/generation.get_memory_bytes());
   for (const FileRows& file : files) {
     rocksdb::ColumnFamilyHandle* const family = families_[file.family_index];
@@ -135,19 +157,20 @@ Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Gen
   for (const PendingRow row : merge_runs(generation.get_payload_runs()))
     batch.Put(families_[kPayloadFamilyIndex], row.get_name(), *row.decode_version().value);
 
-  const StorageState& state = generation.get_end_state();
+  const StorageState& state = header.state;
   std::uint64_t blob_bytes = 0;
   database_.GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
                            &blob_bytes);
   if (state.payload_expiry_lsn > generation.get_begin_state().payload_expiry_lsn &&
       blob_bytes > kMaxUnreclaimedBlobBytes)
     add_blob_placeholder(batch, state);
-  return commit_checkpoint(state, [&] { return flush_batch(batch, state); });
+  return commit_checkpoint(header, [&] { return flush_batch(batch, header); });
 }
 
 // The stored state decides, so that a flush which RocksDB did not wait for counts as failed.
-Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const StorageState& state) {
-  batch.Put(families_[kStateFamilyIndex], kStateKey, encode_state(state));
+Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const CheckpointHeader& header) {
+  batch.Put(families_[kStateFamilyIndex], kCheckpointIdKey, view_bytes(header.checkpoint_id));
+  batch.Put(families_[kStateFamilyIndex], kStateKey, encode_state(header.state));
   rocksdb::WriteOptions write_options;
   write_options.disableWAL = true;
   SITELOG_RETURN_IF_ERROR(convert_status(database_.Write(write_options, &batch), "write"));
@@ -155,20 +178,20 @@ Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const Storage
   flush_options.allow_write_stall = true;
   SITELOG_RETURN_IF_ERROR(
       convert_status(database_.Flush(flush_options, {families_.begin(), families_.end()}), "flush"));
-  const Result<StorageState> durable_state = read_durable_state(database_, options_.on_corruption);
-  SITELOG_RETURN_IF_ERROR(durable_state);
-  if (*durable_state == state) return {};
-  return make_error("RocksDB did not flush: durable_lsn={} applied_lsn={}", durable_state->position.lsn,
-                    state.position.lsn);
+  const Result<CheckpointHeader> durable_header = read_durable_header(database_, options_.on_corruption);
+  SITELOG_RETURN_IF_ERROR(durable_header);
+  if (*durable_header == header) return {};
+  return make_error("RocksDB did not flush: durable_lsn={} applied_lsn={}",
+                    durable_header->state.position.lsn, header.state.position.lsn);
 }
 
-Result<> CheckpointWriter::commit_checkpoint(const StorageState& state, const CommitFunction& commit) {
+Result<> CheckpointWriter::commit_checkpoint(const CheckpointHeader& header, const CommitFunction& commit) {
   const std::lock_guard lock(commit_mutex_);
-  if (state.position != get_stored_state().position)
-    SITELOG_RETURN_IF_ERROR(transfer_filter_.add_ids(id_hashes_, state.position));
+  if (header.get_filter_position() != get_stored_header().get_filter_position())
+    transfer_filter_.add_ids(id_hashes_, header.get_filter_position());
   SITELOG_RETURN_IF_ERROR(commit());
   const std::lock_guard state_lock(state_mutex_);
-  stored_state_ = state;
+  stored_header_ = header;
   return {};
 }
 
@@ -187,8 +210,8 @@ Result<> CheckpointWriter::drop_unreferenced_blob_files() {
   database_.GetColumnFamilyMetaData(families_[kPayloadFamilyIndex], &family);
   if (!has_unreferenced_blob_files(family)) return {};
   rocksdb::WriteBatch batch;
-  add_blob_placeholder(batch, get_stored_state());
-  return flush_batch(batch, get_stored_state());
+  add_blob_placeholder(batch, get_stored_header().state);
+  return flush_batch(batch, get_stored_header());
 }
 
 Result<StorageState> CheckpointWriter::create_copy(const std::filesystem::path& directory,
@@ -197,7 +220,7 @@ Result<StorageState> CheckpointWriter::create_copy(const std::filesystem::path& 
   SITELOG_RETURN_IF_ERROR(link_files());
   if (const Result<> linked = filter_files_.link_files(directory); !linked)
     spdlog::warn("the checkpoint lacks the transfer id filter: {}", linked.error().message);
-  return get_stored_state();
+  return get_stored_header().state;
 }
 
 std::shared_ptr<const PartitionIndex> CheckpointWriter::get_partition_index() const {
@@ -205,9 +228,9 @@ std::shared_ptr<const PartitionIndex> CheckpointWriter::get_partition_index() co
   return partitions_;
 }
 
-StorageState CheckpointWriter::get_stored_state() const {
+CheckpointHeader CheckpointWriter::get_stored_header() const {
   const std::lock_guard lock(state_mutex_);
-  return stored_state_;
+  return stored_header_;
 }
 
 }  // namespace sitelog::store

@@ -11,8 +11,17 @@
 
 namespace sitelog::store {
 
-// Returns the state that the table files hold.
-Result<StorageState> read_durable_state(rocksdb::DB& database, const CorruptionHandler& on_corruption);
+// What each checkpoint writes together with its rows.
+struct CheckpointHeader {
+  StorageState state;
+  std::uint64_t checkpoint_id = 0;
+
+  FilterPosition get_filter_position() const { return {checkpoint_id, state.position.lsn}; }
+  bool operator==(const CheckpointHeader&) const = default;
+};
+
+// Returns the header that the table files hold.
+Result<CheckpointHeader> read_durable_header(rocksdb::DB& database, const CorruptionHandler& on_corruption);
 
 // The only writer of rows to RocksDB. A large generation becomes one sorted file for each column family, and
 // these are ingested together. A small one, and one that needs blob files, is one write and one atomic flush.
@@ -29,8 +38,8 @@ class CheckpointWriter {
     std::shared_ptr<const BackgroundPacer> pacer;
   };
 
-  // `state` comes from read_durable_state, and `filter_seed` from load_filter_seed.
-  CheckpointWriter(Dependencies dependencies, const StorageState& state, std::uint64_t filter_seed);
+  // `header` comes from read_durable_header, and `filter_seed` from load_filter_seed.
+  CheckpointWriter(Dependencies dependencies, const CheckpointHeader& header, std::uint64_t filter_seed);
 
   // See CheckpointBuffer::Callbacks. `generation` starts at the stored state.
   Result<> write_checkpoint(const Generation& generation, const CheckpointBuffer::PacingFunction& pace);
@@ -59,12 +68,13 @@ class CheckpointWriter {
 
   std::vector<FileRows> merge_rows(const Generation& generation, std::size_t min_partition_row_count) const;
   Result<> ingest_rows(std::span<const FileRows> files, const Generation& generation,
-                       const CheckpointBuffer::PacingFunction& pace);
-  Result<> flush_rows(std::span<const FileRows> files, const Generation& generation);
-  Result<> flush_batch(rocksdb::WriteBatch& batch, const StorageState& state);
-  Result<> commit_checkpoint(const StorageState& state, const CommitFunction& commit);
+                       const CheckpointHeader& header, const CheckpointBuffer::PacingFunction& pace);
+  Result<> flush_rows(std::span<const FileRows> files, const Generation& generation,
+                      const CheckpointHeader& header);
+  Result<> flush_batch(rocksdb::WriteBatch& batch, const CheckpointHeader& header);
+  Result<> commit_checkpoint(const CheckpointHeader& header, const CommitFunction& commit);
   void add_blob_placeholder(rocksdb::WriteBatch& batch, const StorageState& state) const;
-  StorageState get_stored_state() const;
+  CheckpointHeader get_stored_header() const;
 
   rocksdb::DB& database_;
   const std::span<rocksdb::ColumnFamilyHandle* const> families_;
@@ -73,7 +83,7 @@ class CheckpointWriter {
 
   std::mutex commit_mutex_;         // Held while the stored rows change.
   mutable std::mutex state_mutex_;  // Guards the next two.
-  StorageState stored_state_;
+  CheckpointHeader stored_header_;
   std::shared_ptr<const PartitionIndex> partitions_;
   FilterFiles filter_files_;
   TransferFilter transfer_filter_;

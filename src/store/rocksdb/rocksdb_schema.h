@@ -28,6 +28,7 @@ inline constexpr std::size_t kPartitionFamilyIndex = kKeySpaceCount + 2;
 inline constexpr std::uint32_t kKeyValueFamilyId = 4;
 inline constexpr std::uint32_t kPayloadFamilyId = 5;
 inline constexpr std::string_view kStateKey = "state";
+inline constexpr std::string_view kCheckpointIdKey = "flush_id";  // See FilterPosition.
 inline constexpr rocksdb::CompressionType kValueBlobCompression = rocksdb::kLZ4Compression;
 
 struct MergePolicy {

@@ -224,11 +224,11 @@ class RocksDbStorage final : public Storage {
   }
 
   Result<> start_checkpoints() {
-    const Result<StorageState> state = read_durable_state(*database_, options_.on_corruption);
-    SITELOG_RETURN_IF_ERROR(state);
+    const Result<CheckpointHeader> header = read_durable_header(*database_, options_.on_corruption);
+    SITELOG_RETURN_IF_ERROR(header);
     const auto seed = load_filter_seed(*database_, families_[kStateFamilyIndex], options_.on_corruption);
     SITELOG_RETURN_IF_ERROR(seed);
-    writer_.emplace(CheckpointWriter::Dependencies{*database_, families_, options_, pacer_}, *state, *seed);
+    writer_.emplace(CheckpointWriter::Dependencies{*database_, families_, options_, pacer_}, *header, *seed);
     SITELOG_RETURN_IF_ERROR(writer_->drop_unreferenced_blob_files());
     update_excess_run_count();
     CheckpointBuffer::Callbacks callbacks{
@@ -241,7 +241,7 @@ class RocksDbStorage final : public Storage {
             },
         .on_memory_change = [this](std::uint64_t byte_count) { charge_pending_bytes(byte_count); }};
     buffer_.emplace(
-        *state,
+        header->state,
         CheckpointBuffer::Limits{plan_memory(options_.memory_bytes).pending_bytes, options_.max_replay_bytes},
         std::move(callbacks));
     return {};

@@ -70,13 +70,11 @@ TransferFilter::TransferFilter(Dependencies dependencies, std::uint64_t max_byte
       is_loading_(id_count_ >= kMinLoggedIdCount),
       thread_([this](const std::stop_token& stop_token) { run_maintenance(stop_token); }) {}
 
-Result<> TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position end_position) {
+void TransferFilter::add_ids(std::span<const std::uint64_t> hashes, FilterPosition end_position) {
   const Result<> appended =
       dependencies_.files.append_batch(dependencies_.get_stored_position(), end_position, hashes);
   if (!std::exchange(is_journal_failing_, !appended) && !appended)
     spdlog::warn("cannot store the transfer id filter: {}", appended.error().message);
-  if (const Result<> removed = appended ? Result<>{} : dependencies_.files.remove_stale_records(); !removed)
-    return wrap_error(removed.error(), "cannot remove the old journal of the transfer id filter");
 
   std::array<std::shared_ptr<KeyFilter>, 2> filters;
   {
@@ -88,7 +86,6 @@ Result<> TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position
   for (const std::shared_ptr<KeyFilter>& filter : filters) {
     if (filter) filter->insert_hashes(hashes);
   }
-  return {};
 }
 
 std::uint64_t TransferFilter::hash_id(std::string_view id) const {
@@ -140,7 +137,7 @@ void TransferFilter::run_maintenance(const std::stop_token& stop_token) {
     const bool should_build = is_build_due();
     lock.unlock();
     // The durable position is read first, so the filter contains every id below it.
-    const Position durable_position = dependencies_.get_stored_position();
+    const FilterPosition durable_position = dependencies_.get_stored_position();
     const Result<> result = should_build
                                 ? build_filter(stop_token)
                                 : dependencies_.files.save_part(*get_complete_filter(), durable_position);
@@ -196,7 +193,7 @@ std::shared_ptr<KeyFilter> TransferFilter::allocate_filter(std::uint64_t byte_co
   return std::make_shared<KeyFilter>(byte_count);
 }
 
-Position TransferFilter::set_pending_filter(std::shared_ptr<KeyFilter> filter) {
+FilterPosition TransferFilter::set_pending_filter(std::shared_ptr<KeyFilter> filter) {
   const std::lock_guard write_lock(dependencies_.write_mutex);
   const std::lock_guard lock(mutex_);
   pending_filter_ = std::move(filter);

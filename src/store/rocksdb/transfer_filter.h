@@ -33,7 +33,7 @@ class TransferFilter {
   struct Dependencies {
     rocksdb::DB& database;
     rocksdb::ColumnFamilyHandle* family;
-    std::function<Position()> get_stored_position;  // Of the durable rows in `database`.
+    std::function<FilterPosition()> get_stored_position;  // Of the durable rows in `database`.
     // Every write must hold it from before add_ids until the stored position is updated.
     std::mutex& write_mutex;
     FilterFiles& files;
@@ -45,8 +45,7 @@ class TransferFilter {
   TransferFilter(Dependencies dependencies, std::uint64_t max_byte_count);
 
   // Call it with the hash_id of each id of a write that leads to `end_position`, before that write.
-  // After an error, that write must not happen.
-  Result<> add_ids(std::span<const std::uint64_t> hashes, Position end_position);
+  void add_ids(std::span<const std::uint64_t> hashes, FilterPosition end_position);
 
   std::uint64_t hash_id(std::string_view id) const;
 
@@ -66,7 +65,7 @@ class TransferFilter {
   Result<> build_filter(const std::stop_token& stop_token);
   std::shared_ptr<KeyFilter> allocate_filter(std::uint64_t byte_count);
   // Returns the position from which add_ids inserts the ids.
-  Position set_pending_filter(std::shared_ptr<KeyFilter> filter);
+  FilterPosition set_pending_filter(std::shared_ptr<KeyFilter> filter);
   void finish_pending_filter(bool is_complete);
   Result<std::uint64_t> insert_stored_ids(KeyFilter& filter, const std::stop_token& stop_token) const;
   Result<std::uint64_t> insert_id_range(KeyFilter& filter, const KeyRange& range,

@@ -143,7 +143,6 @@ void add_log_object_samples(Samples& samples) {
 }  // namespace
 
 void add_log_samples(Samples& samples) {
-  samples.add_enumerators<log::PayloadEncoding>();
   samples.add_value(
       "log/frame", make_frame_content(Lsn{1200}),
       [](const FrameContent& content) { return std::string(build_frame(content).get_bytes().get_view()); },

@@ -209,8 +209,8 @@ void add_row_samples(Samples& samples) {
 // The value is the hashes that the filter contains. The first is in a part, and the second in the journal.
 void add_filter_sample(Samples& samples) {
   static constexpr std::uint64_t kFilterBytes = 2 * store::KeyFilter::kBlockBytes;
-  static constexpr Position kPartPosition{Epoch{2}, Lsn{100}};
-  static constexpr Position kStorePosition{Epoch{3}, Lsn{200}};
+  static constexpr store::FilterPosition kPartPosition{2, Lsn{100}};
+  static constexpr store::FilterPosition kStorePosition{3, Lsn{200}};
   static constexpr std::array<std::uint64_t, 2> kHashes{0x0123456789abcdef, 0xfedcba9876543210};
   const auto write = [](const path& directory, const std::vector<std::uint64_t>& hashes) {
     store::FilterFiles files(env::get_posix_file_system(), directory, kFilterSeed, kFilterBytes / 2);
@@ -272,8 +272,11 @@ void add_family_samples(Samples& samples) {
   visit_families(options, [&](rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family) {
     std::string bytes;
     const std::unique_ptr<rocksdb::Iterator> row(database.NewIterator(store::make_scan_options(), family));
-    for (row->SeekToFirst(); row->Valid(); row->Next())
-      bytes += fmt::format("{}={}\n", row->key().ToStringView(), row->value().ToStringView());
+    for (row->SeekToFirst(); row->Valid(); row->Next()) {
+      std::string value = row->value().ToString();
+      if (row->key() == store::kCheckpointIdKey) std::ranges::fill(value, '?');  // It is random.
+      bytes += fmt::format("{}={}\n", row->key().ToStringView(), value);
+    }
     samples.add_constant("store/family/" + family->GetName(), bytes);
   });
   // The journal's first hash is that of the id "key".

@@ -21,8 +21,7 @@ std::string encode_changes(std::vector<Change> changes) {
 TEST(RecordTest, MatchesTheDocumentedLayout) {
   const std::string record = encode_changes({{{KeySpace::kTransfer, "id"}, "v", {"pay", 0x0807060504030201}},
                                              {{KeySpace::kKeyValue, "k"}, std::nullopt, {}}});
-  EXPECT_EQ(record,
-            "\x02\x32\x02id\x01v\x03\x01kpay\x01\x02\x03\x04\x05\x06\x07\x08\x03\0\0\0\0\x01\0\0\0"sv);
+  EXPECT_EQ(record, "\x02\x32\x02id\x01v\x03\x01kpay\x01\x02\x03\x04\x05\x06\x07\x08\x03\0\0\0\x01\0\0\0"sv);
   EXPECT_EQ(encode_changes({{{KeySpace::kKeyValue, "k"}, std::nullopt, {}}}), "\x01\x03\x01k");
 }
 
@@ -33,21 +32,6 @@ TEST(RecordTest, DecodesThePayloadsOfEarlierReleases) {
   EXPECT_EQ(changes[0].payload.bytes, "pay");
   EXPECT_EQ(changes[0].payload.checksum, 0x0807060504030201);
   EXPECT_EQ(changes[1].key.name, "k");
-}
-
-TEST(RecordTest, RefusesAnUnknownPayloadEncodingInTheLogAndInTheStore) {
-  std::string record = encode_changes({{{KeySpace::kTransfer, "id"}, "v", make_payload("pay")}});
-  record[record.size() - 5] = 7;
-  std::vector<Change> changes;
-  std::string buffer;
-  const Version version{"v", {Epoch{1}, Lsn{100}}, {Lsn{50}, /*size=*/(7 << 24) + 3, /*checksum=*/1}};
-  for (const Result<>& result :
-       {decode_record(record, changes),
-        decode_version(encode_version(version, buffer)).map([](const Version&) {})}) {
-    ASSERT_FALSE(result);
-    EXPECT_EQ(result.error().code, ErrorCode::kUnsupportedVersion);
-    EXPECT_NE(result.error().message.find("unknown encoding 7"), std::string::npos);
-  }
 }
 
 TEST(RecordTest, DeferringPayloadsChangesNoByteOfAFrame) {

@@ -324,6 +324,33 @@ TEST_F(NodeStorageTest, StoreOfAnotherClaimIsNotUsed) {
   EXPECT_FALSE(open_storage()->has_store());
 }
 
+// Catches: open_log_at_store_of_other_claim
+TEST_F(NodeStorageTest, StoreOfAnotherClaimBeyondTheLogDoesNotRaiseTheVerifiedLsn) {
+  const Lsn flushed_lsn = append_frames(Epoch{1}, 2, /*claim_id=*/9);
+  state_.mutable_record()->mutable_history(0)->set_claim_id(9);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  for (const std::uint64_t gap_bytes : {5 * kKiB, 500 * kKiB}) {  // Within and beyond the last segment.
+    get_or_throw(store_.write({.state = {.position = {Epoch{1}, flushed_lsn + gap_bytes}, .claim_id = 8}}));
+    const auto storage = open_storage();
+    EXPECT_FALSE(storage->has_store());
+    EXPECT_EQ(storage->get_verified_lsn(), flushed_lsn);
+    EXPECT_EQ(storage->get_max_end_lsn(), flushed_lsn);
+  }
+}
+
+// Catches: keep_store_of_other_claim
+TEST_F(NodeStorageTest, StoreBeyondTheLogIsRejectedOnceARecordShowsAnotherClaim) {
+  const Lsn flushed_lsn = append_frames(Epoch{1}, 2, /*claim_id=*/9);
+  get_or_throw(store_.write({.state = {.position = {Epoch{1}, flushed_lsn + 5 * kKiB}, .claim_id = 8}}));
+  state_.mutable_record()->mutable_history(0)->set_claim_id(9);
+  EXPECT_EQ(open_storage()->truncate_to_history(state_.record()), NodeStorage::Truncation::kNeedsRestart);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  const auto storage = open_storage();
+  EXPECT_FALSE(storage->has_store());
+  EXPECT_EQ(storage->get_verified_lsn(), flushed_lsn);
+  EXPECT_EQ(storage->truncate_to_history(state_.record()), NodeStorage::Truncation::kDone);
+}
+
 TEST_F(NodeStorageTest, VoidCheckIsIncompleteUntilTheHistoryHasTheEpochOfTheStore) {
   const Lsn applied_lsn = append_frames(Epoch{2}, 1);
   get_or_throw(store_.write({.state = {.position = {Epoch{2}, applied_lsn}}}));

@@ -21,7 +21,7 @@ constexpr std::uint64_t kFilterBytes = 3 * kPartBytes + 512;
 constexpr const char* kDirectory = "/store";
 
 // A store, of which only the ids' hashes are modelled, and its filter. All batches have the same length, so a
-// history that forks differs only in its epochs and ids.
+// history that forks differs only in its checkpoint ids and transfer ids.
 class ModelStore {
  public:
   explicit ModelStore(std::uint64_t random_seed, std::uint64_t filter_seed = 7)
@@ -39,7 +39,8 @@ class ModelStore {
     if (!is_loaded) rebuild_filter(kFilterBytes);
     for (const Batch& batch : batches_) {
       for (const std::uint64_t hash : batch.hashes)
-        EXPECT_TRUE(filter_->may_contain_hash(hash)) << "false negative at " << format_position(batch.end);
+        EXPECT_TRUE(filter_->may_contain_hash(hash))
+            << "false negative at " << format_filter_position(batch.end);
     }
     return is_loaded;
   }
@@ -54,11 +55,12 @@ class ModelStore {
 
   // The store refuses some batches after they are in the journal, and flushes after some.
   void write_batch(bool can_skip_journal = false) {
-    Batch batch{{epoch_, batches_.back().end.lsn + 100}, std::vector<std::uint64_t>(random_() % 12)};
+    Batch batch{{++checkpoint_count_, batches_.back().end.lsn + 100},
+                std::vector<std::uint64_t>(random_() % 12)};
     std::ranges::generate(batch.hashes, std::ref(random_));
     if (!can_skip_journal) std::ignore = files_->append_batch(batches_.back().end, batch.end, batch.hashes);
     filter_->insert_hashes(batch.hashes);
-    if (!can_skip_journal && random_() % 8 == 0) return advance_epoch();
+    if (!can_skip_journal && random_() % 8 == 0) return;
     batches_.push_back(std::move(batch));
     if (random_() % 3 == 0) flush();
   }
@@ -66,7 +68,7 @@ class ModelStore {
   void flush() { durable_count_ = batches_.size(); }
 
   void save_due_parts() {
-    const Position position = batches_[durable_count_ - 1].end;
+    const FilterPosition position = batches_[durable_count_ - 1].end;
     while (files_->is_save_due(position) && files_->save_part(*filter_, position)) {
     }
   }
@@ -86,7 +88,6 @@ class ModelStore {
   void roll_back(std::size_t batch_count) {
     batches_.resize(batch_count);
     flush();
-    advance_epoch();
   }
 
   std::size_t get_batch_count() const { return batches_.size(); }
@@ -115,20 +116,19 @@ class ModelStore {
 
  private:
   struct Batch {
-    Position end;
+    FilterPosition end;
     std::vector<std::uint64_t> hashes;
   };
 
   static std::filesystem::path get_path(const std::string& name) {
     return std::filesystem::path(kDirectory) / name;
   }
-  void advance_epoch() { epoch_ = Epoch{get_number(epoch_) + 1}; }
 
   std::mt19937_64 random_;
   const std::uint64_t filter_seed_;
   std::vector<Batch> batches_{1};
   std::size_t durable_count_ = 1;
-  Epoch epoch_{1};
+  std::uint64_t checkpoint_count_ = 0;
   std::optional<FilterFiles> files_;
   std::optional<KeyFilter> filter_;
 };
@@ -188,13 +188,13 @@ TEST(FilterFilesTest, FullDiskMakesTheCopyUnusableOnlyUntilItIsSavedAgain) {
 
 // As a release without a stored filter does.
 TEST(FilterFilesTest, RecordFromBeforeACrashIsNotLoadedAfterItsBatchIsRepeatedWithoutTheJournal) {
-  const std::array<Position, 3> positions{{{}, {Epoch{1}, Lsn{100}}, {Epoch{1}, Lsn{200}}}};
+  const std::array<FilterPosition, 3> positions{{{}, {1, Lsn{100}}, {2, Lsn{200}}}};
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SimulatedFileSystem file_system(seed);
     get_or_throw(file_system.create_directory(kDirectory));
     std::optional<FilterFiles> files;
     KeyFilter filter(kPartBytes);
-    const auto load_after_crash = [&](Position store_position) {
+    const auto load_after_crash = [&](FilterPosition store_position) {
       files.reset();
       file_system.lose_power();
       files.emplace(file_system, kDirectory, /*seed=*/7, kPartBytes);
@@ -208,10 +208,10 @@ TEST(FilterFilesTest, RecordFromBeforeACrashIsNotLoadedAfterItsBatchIsRepeatedWi
     ASSERT_TRUE(load_after_crash(positions[1]));
 
     const std::uint64_t hash = 42;
+    const FilterPosition repeated_position{3, positions[2].lsn};
     file_system.set_disk_full(true);
-    ASSERT_FALSE(files->append_batch(positions[1], positions[2], {&hash, 1}));
-    get_or_throw(files->remove_stale_records());
-    EXPECT_FALSE(load_after_crash(positions[2])) << "seed " << seed;
+    ASSERT_FALSE(files->append_batch(positions[1], repeated_position, {&hash, 1}));
+    EXPECT_FALSE(load_after_crash(repeated_position)) << "seed " << seed;
   }
 }
 
@@ -302,9 +302,9 @@ TEST(FilterFilesTest, WritesAndJournalSizeAreBoundedForEachId) {
   files.reset_parts(filter);
   const std::vector<std::uint64_t> hashes(40000);
   for (std::uint64_t offset = 0; offset < kBatchCount; ++offset) {
-    const Position position{Epoch{1}, Lsn{offset}};
+    const FilterPosition position{1, Lsn{offset}};
     while (files.is_save_due(position)) ASSERT_TRUE(files.save_part(filter, position));
-    ASSERT_TRUE(files.append_batch(position, {Epoch{1}, Lsn{offset + 1}}, hashes));
+    ASSERT_TRUE(files.append_batch(position, {1, Lsn{offset + 1}}, hashes));
   }
   EXPECT_LT(file_system.get_written_byte_count(), kLargeFilterBytes + kBatchCount * hashes.size() * 41);
   std::uint64_t journal_bytes = 0;

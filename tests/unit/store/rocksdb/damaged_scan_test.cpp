@@ -59,7 +59,7 @@ TEST_F(DamagedScanTest, SnapshotScanFails) {
 TEST_F(DamagedScanTest, TransferFilterIsNotPublished) {
   std::mutex write_mutex;
   FilterFiles files(env::get_posix_file_system(), directory_.get_path(), /*seed=*/1);
-  const TransferFilter filter({*database_, database_->DefaultColumnFamily(), [] { return Position{}; },
+  const TransferFilter filter({*database_, database_->DefaultColumnFamily(), [] { return FilterPosition{}; },
                                write_mutex, files, on_corruption_},
                               kMiB);
   while (!is_corruption_reported_ && !filter.get_complete_filter()) std::this_thread::yield();

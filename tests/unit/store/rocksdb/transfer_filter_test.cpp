@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/encoding.h"
+#include "store/rocksdb/checkpoint_writer.h"
 #include "store/rocksdb/key_range_split.h"
 #include "store/rocksdb/rocksdb_schema.h"
 #include "support/memory_storage.h"
@@ -65,7 +66,7 @@ class TransferFilterTest : public testing::Test {
     if (filter_) {
       std::vector<std::uint64_t> hashes;
       for (const std::string& id : ids) hashes.push_back(filter_->hash_id(id));
-      get_or_throw(filter_->add_ids(hashes, state.position));
+      filter_->add_ids(hashes, {1, state.position.lsn});
     }
     rocksdb::WriteBatch batch;
     for (const std::string& id : ids) batch.Put(id, "");
@@ -75,13 +76,15 @@ class TransferFilterTest : public testing::Test {
     ASSERT_TRUE(positions_.write({.state = state}) && positions_.flush());
   }
 
+  FilterPosition get_stored_position() const { return {1, positions_.get_durable_state().position.lsn}; }
+
   void open_filter(std::uint64_t max_byte_count) {
     filter_.reset();
     files_.emplace(env::get_posix_file_system(), directory_.get_path(),
                    get_or_throw(load_filter_seed(*database_, database_->DefaultColumnFamily(), {})));
     filter_.emplace(TransferFilter::Dependencies{*database_,
                                                  database_->DefaultColumnFamily(),
-                                                 [this] { return positions_.get_durable_state().position; },
+                                                 [this] { return get_stored_position(); },
                                                  write_mutex_,
                                                  *files_,
                                                  {}},
@@ -89,7 +92,7 @@ class TransferFilterTest : public testing::Test {
   }
 
   void wait_until_saved() {
-    while (files_->is_save_due(positions_.get_durable_state().position))
+    while (files_->is_save_due(get_stored_position()))
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 
@@ -153,15 +156,20 @@ TEST_F(TransferFilterTest, LoadsTheStoredCopyDuringWritesUnlessItExceedsTheMemor
   }
 }
 
-// Returns whether `directory`, which is a store at `position`, has a stored filter that would be loaded.
-bool has_usable_filter(const std::filesystem::path& directory, Position position) {
+// Returns whether the store in `directory` has a stored filter that would be loaded.
+bool has_usable_filter(const std::filesystem::path& directory) {
+  rocksdb::DB* opened = nullptr;
+  // A compaction of an open store can delete a file meanwhile.
+  if (!rocksdb::DB::OpenForReadOnly({}, directory, &opened).ok()) return false;
+  const Result<CheckpointHeader> header = read_durable_header(*std::unique_ptr<rocksdb::DB>(opened), {});
   env::FileSystem& file_system = env::get_posix_file_system();
   const std::string part =
       env::read_checksummed_file(file_system, directory / "filter-000000.part", 1).value_or("").value_or("");
   if (part.empty()) return false;
   FilterFiles files(file_system, directory, load_value<std::uint64_t>(part.data()));
   KeyFilter filter(files.read_filter_byte_count().value_or(0));
-  return files.read_parts(filter, {}) && files.replay_journal(filter, position);
+  return header && files.read_parts(filter, {}) &&
+         files.replay_journal(filter, header->get_filter_position());
 }
 
 class StoredFilterTest : public testing::Test {
@@ -182,9 +190,8 @@ class StoredFilterTest : public testing::Test {
     ASSERT_TRUE(storage.flush());
   }
 
-  void wait_until_stored(const char* name, const Storage& storage) const {
-    while (!has_usable_filter(get_path(name), storage.get_applied_state().position))
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  void wait_until_stored(const char* name) const {
+    while (!has_usable_filter(get_path(name))) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 
   // Looks every id up until a lookup of new ids uses no part of RocksDB, which shows that a filter answered.
@@ -225,10 +232,10 @@ class StoredFilterTest : public testing::Test {
 TEST_F(StoredFilterTest, CheckpointKeepsAUsableFilterWhileItsSourceGoesOn) {
   const auto storage = open_store("store");
   for (const std::uint64_t count : {2000, 10}) write_ids(*storage, count);
-  wait_until_stored("store", *storage);
-  const Position position = get_or_throw(storage->create_checkpoint(get_path("copy"))).position;
+  wait_until_stored("store");
+  get_or_throw(storage->create_checkpoint(get_path("copy")));
   for (const std::uint64_t count : {10, 40000, 40000, 10}) write_ids(*storage, count);
-  EXPECT_TRUE(has_usable_filter(get_path("copy"), position));
+  EXPECT_TRUE(has_usable_filter(get_path("copy")));
   check_lookups("copy");
   const auto read_seed = [&](const char* name) {
     const std::filesystem::path path = get_path(name) / "filter-000000.part";
@@ -243,7 +250,7 @@ TEST_F(StoredFilterTest, FindsEveryIdWithTheFilesOfAnOlderCopyOrOfAnotherStoreAt
   for (const auto& [name, first_number] : {std::pair{"store", 0}, {"other", 1000000}}) {
     const auto storage = open_store(name);
     write_ids(*storage, 2000, first_number);
-    wait_until_stored(name, *storage);
+    wait_until_stored(name);
     if (first_number == 0) get_or_throw(storage->create_checkpoint(get_path("old")));
     write_ids(*storage, 2000, first_number);
   }
@@ -259,7 +266,7 @@ TEST_F(StoredFilterTest, FindsEveryIdWithTheFilesOfAnOlderCopyOrOfAnotherStoreAt
 TEST_F(StoredFilterTest, RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotReplaceIt) {
   {
     const auto storage = open_store("attempt");
-    wait_until_stored("attempt", *storage);
+    wait_until_stored("attempt");
     write_ids(*storage, 2000);
     get_or_throw(storage->create_checkpoint(get_path("store")));
   }
@@ -267,16 +274,38 @@ TEST_F(StoredFilterTest, RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotRepl
   copy_filter_files("attempt", "store");
   const std::filesystem::path blocked_path = get_path("store") / "filter-00000000000000009000.journal";
   std::filesystem::create_directories(blocked_path / "entry");  // No journal file can be created before it.
-  {
-    const auto storage = open_store("store");
-    const std::vector<std::string> ids = make_sorted_ids(2000, 4000);
-    ASSERT_TRUE(storage->write({.rows = make_rows(ids), .state = {{Epoch{1}, Lsn{4000}}}}));
-    EXPECT_FALSE(storage->flush());
-    EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{2000});
-    std::filesystem::remove_all(blocked_path);
-    ASSERT_TRUE(storage->flush());
-  }
+  write_ids(*open_store("store"), 2000);
+  std::filesystem::remove_all(blocked_path);
+  copy_filter_files("attempt", "store");  // As after a crash before a part was saved again.
+  EXPECT_FALSE(has_usable_filter(get_path("store")));
   check_lookups("store");
+}
+
+// The same for parts, which a store keeps if it loses the end of its MANIFEST.
+TEST_F(StoredFilterTest, PartsOfALostCheckpointHideNoIdOfAnotherOneAtTheSamePosition) {
+  for (const std::uint64_t count : {10, 2000}) {  // A flush and an ingestion.
+    for (const char* name : {"lost", "store"}) std::filesystem::remove_all(get_path(name));
+    get_or_throw(open_store("lost")->create_checkpoint(get_path("store")));
+    write_ids(*open_store("lost"), count, /*first_number=*/1000000);
+    std::filesystem::remove(get_path("lost") / "filter-000000.part");
+    {
+      const auto storage = open_store("lost");  // Saves the part at the end of that checkpoint.
+      wait_until_stored("lost");
+    }
+    write_ids(*open_store("store"), count);
+    copy_filter_files("lost", "store");
+    check_lookups("store");
+  }
+}
+
+TEST_F(StoredFilterTest, CheckpointThatKeepsThePositionKeepsTheFilterUsable) {
+  const auto storage = open_store("store");
+  write_ids(*storage, 10);
+  wait_until_stored("store");
+  const StoredPayload payload{Lsn{1}, "copied"};
+  ASSERT_TRUE(storage->write({.payloads = {&payload, 1}, .state = storage->get_applied_state()}));
+  get_or_throw(storage->create_checkpoint(get_path("copy")));
+  EXPECT_TRUE(has_usable_filter(get_path("copy")));
 }
 
 TEST(TransferLookupTest, SnapshotsFindExactlyTheirIdsAcrossGrowthAndReopening) {

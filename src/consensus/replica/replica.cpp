@@ -404,7 +404,10 @@ void Replica::update_local_state() {
 
 void Replica::update_views() {
   if (!is_active()) return;
+  const bool was_listed = local_state_.is_token_listed();
   local_state_.update_views();
+  // Until a monitor learns of the listing, it tells clients that this standby is down.
+  if (!was_listed && local_state_.is_token_listed()) next_status_time_ = now_;
   start_due_save();
 }
 

@@ -60,6 +60,7 @@ struct ConnectionPool::Slot final : Connection::Listener {
 
   ConnectionPool& pool;
   std::string address;
+  std::string next_address;  // If not empty, the slot takes no request, and moves there once it has none.
   std::shared_ptr<Connection> connection;  // Null while the slot is in closed_slots_ or has no address.
   TimePoint backoff_end_time;
   std::deque<Attempt> attempts;
@@ -94,14 +95,31 @@ void ConnectionPool::set_addresses(const std::vector<std::string>& addresses) {
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = *slots_[index];
     const std::string& address = addresses[index % addresses.size()];
-    if (slot.connection && slot.address != address) close_slot(slot);
-    slot.address = address;
+    slot.next_address = address == slot.address ? "" : address;
+    if (!slot.connection) {
+      slot.next_address.clear();
+      slot.address = address;
+    } else if (std::ranges::find(addresses, slot.address) == addresses.end()) {
+      close_slot(slot);
+    }
+    offer_slot(slot);
+  }
+  has_moving_slots_ = true;
+}
+
+void ConnectionPool::close_drained_slots() {
+  has_moving_slots_ = false;
+  for (const auto& slot : slots_) {
+    if (slot->next_address.empty()) continue;
+    if (slot->attempts.empty()) close_slot(*slot);
+    has_moving_slots_ |= !slot->next_address.empty();
   }
 }
 
 void ConnectionPool::close_slot(Slot& slot, std::string_view code) {
   std::exchange(slot.connection, nullptr)->close();
   if (std::exchange(slot.is_accepted, false)) --accepted_count_;
+  if (!slot.next_address.empty()) slot.address = std::exchange(slot.next_address, {});
   slot.first_error.clear();
   slot.position = {};
   closed_slots_.push_back(&slot);
@@ -132,6 +150,7 @@ void ConnectionPool::close_expired_slots() {
 void ConnectionPool::resume_requests(TimePoint now) {
   now_ = now;
   if (timeout_ > Duration::zero() && now >= next_expiry_check_time_) close_expired_slots();
+  if (has_moving_slots_) close_drained_slots();
   if (now >= next_connect_time_) open_slots();
   for (; !backoffs_.empty() && backoffs_.front().first <= now; backoffs_.pop_front())
     offer_slot(*backoffs_.front().second);
@@ -150,7 +169,7 @@ std::size_t ConnectionPool::get_current_max_in_flight() const {
 }
 
 bool ConnectionPool::has_capacity(const Slot& slot) const {
-  return slot.connection && slot.connection->is_writable() &&
+  return slot.connection && slot.connection->is_writable() && slot.next_address.empty() &&
          slot.attempts.size() < get_current_max_in_flight() && slot.backoff_end_time <= now_ &&
          slot.connection->get_output().size() < kMaxUnflushedBytes;
 }

@@ -44,7 +44,8 @@ class ConnectionPool {
   std::size_t get_max_open_count() const { return std::min(slots_.size(), max_open_count_); }
   // Closes a connection whose oldest request is this old, and retries its requests. Zero is never.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
-  // Spreads the connections over the nonempty `addresses`. Retries the requests of those that move.
+  // Spreads the connections over the nonempty `addresses`. One whose address is no longer listed closes at
+  // once, and its requests are retried. Any other first awaits its replies.
   void set_addresses(const std::vector<std::string>& addresses);
 
   // Reconnects and sends retries. Call it at least every millisecond, and before new requests.
@@ -73,6 +74,7 @@ class ConnectionPool {
   void close_slot(Slot& slot, std::string_view code = "DISCONNECTED");
   void open_slots();
   void close_expired_slots();
+  void close_drained_slots();
   std::size_t count_open_slots() const { return slots_.size() - closed_slots_.size(); }
   bool find_available_slot();  // Moves it to the front of available_slots_.
   void offer_slot(Slot& slot);
@@ -98,6 +100,7 @@ class ConnectionPool {
   std::size_t accepted_count_ = 0;
   std::size_t in_flight_count_ = 0;
   bool is_probing_ = false;
+  bool has_moving_slots_ = false;
   TimePoint next_probe_time_;
   TimePoint next_connect_time_;
   TimePoint next_expiry_check_time_;

@@ -62,6 +62,19 @@ TEST_F(SlowSaveTest, RoleStartsOnlyAfterTheTruncation) {
   EXPECT_TRUE(node_.serving_state.is_readable);
 }
 
+TEST_F(SlowSaveTest, MonitorsLearnOfAListingWithoutWaitingForAHeartbeat) {
+  page_.erase();
+  are_saves_slow_ = false;
+  start_replica();
+  ASSERT_FALSE(node_.status.is_token_listed());
+  are_saves_slow_ = true;
+  activate_epoch(1000);
+  *record_.mutable_view() = make_test_view(kActivationViewSequence, 1000, get_status().token());
+  send_record();
+  node_.run_state_jobs();
+  EXPECT_TRUE(node_.status.is_token_listed());
+}
+
 TEST_F(SlowSaveTest, LogIsCutOnlyByTheHistoryThatWasSaved) {
   activate_epoch(800);
   send_record();

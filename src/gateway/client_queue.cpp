@@ -111,6 +111,9 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
   SITELOG_CHECK(sent_count_ == 0 || (route == route_ && (!is_write || sent_read_count_ == 0)),
                 "client_index={}", client_index_);
   if (sent_count_++ == 0) {
+    // The window was the old primary's grant. With its burst credit, the clients' whole backlog would be
+    // copied into the link before the new primary gets the first write.
+    if (route.epoch != route_.epoch) window_bytes_ = execution::WriteAdmission::kMinDeepBytes;
     route_ = route;
     reply_index_ = next_index_;
     diverted_count_ = 0;

@@ -131,12 +131,10 @@ void Session::update_role() {
   if (!needs_other_thread()) pipeline_.start_new_write();
 }
 
-// A move waits for the writes in flight, which delays the next ones. That is worthwhile only for relieving a
-// busy thread, so a session stays on a surplus thread until it is idle anyway.
 bool Session::needs_other_thread() const {
   if (role_ != thread_->get_role()) return true;
   if (link_) return is_new_link_;
-  return assigned_index_ != thread_->get_index_in_group() || (thread_->is_surplus() && pipeline_.is_empty());
+  return assigned_index_ != thread_->get_index_in_group() || thread_->is_surplus();
 }
 
 // Input that cannot be admitted soon stays in the socket, where it slows the client and costs no copy.

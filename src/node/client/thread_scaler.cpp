@@ -15,6 +15,7 @@ constexpr Duration kMaxCountedPass = 1ms;
 constexpr unsigned kMinPassCount = 3;
 constexpr Duration kHighDelay = 200us;
 constexpr Duration kLowDelay = 120us;
+constexpr Duration kMaxPredictedDelay = 50us;  // The mean after a decrease.
 // An increase moves sessions, and each of those first waits for its writes in flight.
 constexpr Duration kIncreaseInterval = 30ms;
 constexpr Duration kMinDecreaseInterval = 200ms;
@@ -44,7 +45,13 @@ std::optional<Duration> PassDelayMeter::record_pass(TimePoint start_time, TimePo
 void ThreadScaler::record_delay(Duration delay, std::size_t session_count, TimePoint now) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
-  if (delay >= kLowDelay) last_busy_time_ = std::max(last_busy_time_, now);
+  delay_sum_ += delay;
+  ++delay_count_;
+  if (delay >= kLowDelay) {
+    last_busy_time_ = std::max(last_busy_time_, now);
+    delay_sum_ = {};
+    delay_count_ = 0;
+  }
   // After a decrease that held, the next one needs no backoff.
   const unsigned interval_count = last_decrease_time_ > last_increase_time_ ? 1 : backoff_factor_;
   if (delay >= kHighDelay && now >= last_increase_time_ + kIncreaseInterval) {
@@ -56,9 +63,21 @@ void ThreadScaler::record_delay(Duration delay, std::size_t session_count, TimeP
     last_increase_time_ = now;
   } else if (load_count_ > min_count_ &&
              now >= std::max(last_busy_time_, last_decrease_time_) + interval_count * kMinDecreaseInterval) {
+    consider_decrease(now);
+  }
+}
+
+// A decrease moves sessions too, so it needs a wide margin. See journal/decisions/io-thread-costs.md.
+void ThreadScaler::consider_decrease(TimePoint now) {
+  const unsigned count = load_count_;
+  if (delay_sum_ / delay_count_ * count / (count - 1) < kMaxPredictedDelay) {
     --load_count_;
     last_decrease_time_ = now;
+  } else {
+    last_busy_time_ = now;
   }
+  delay_sum_ = {};
+  delay_count_ = 0;
 }
 
 void ThreadScaler::expect_backlog(TimePoint now) {

@@ -35,6 +35,8 @@ class ThreadScaler {
   unsigned get_used_count(std::size_t session_count) const;
 
  private:
+  void consider_decrease(TimePoint now);
+
   const unsigned min_count_;
   const unsigned max_count_;
   std::atomic<unsigned> load_count_;  // What the load alone requires.
@@ -43,6 +45,8 @@ class ThreadScaler {
   TimePoint last_increase_time_;
   TimePoint last_decrease_time_;
   unsigned backoff_factor_ = 1;
+  Duration delay_sum_{};  // Since the last long delay, or the last decision on a decrease.
+  unsigned delay_count_ = 0;
 };
 
 }  // namespace sitelog::node

@@ -33,6 +33,12 @@ TEST_F(ThreadScalerTest, FollowsSustainedLoadButNotOneLongPass) {
   EXPECT_EQ(run_passes(10s, 50us, 20us), 1U);
 }
 
+TEST_F(ThreadScalerTest, KeepsAThreadWhoseLoadWouldSaturateTheOthers) {
+  scaler_.expect_backlog(now_);
+  EXPECT_EQ(run_passes(10s, 120us, 10us), 4U);
+  EXPECT_EQ(run_passes(10s, 60us, 0us), 2U);
+}
+
 TEST_F(ThreadScalerTest, ReleasesAllThreadsAfterOneBackoff) {
   // A load that needs all four threads makes each decrease fail, which raises the backoff to 6.4 s.
   for (const TimePoint end_time = now_ + 30s; now_ < end_time;)

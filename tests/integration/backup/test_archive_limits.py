@@ -5,9 +5,10 @@ import datetime
 
 from ..storage.test_archive import get_archive_status
 from ..support.cluster import NODES, run_sitelog
+from ..support.damage import flush_stores
 from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
-from ..support.storage import damage_payload, get_lsn, run_on_primary, wait_until_flushed, write_transfers
+from ..support.storage import damage_payload, get_lsn, run_on_primary, write_transfers
 from .test_archive_restore import (ARCHIVE_TIMEOUT, SETTINGS, get_time, list_checkpoint_lsns, list_objects,
                                    list_transfers, make_archive_options, restore_data, wait_until_archived)
 from .test_backup import destroy_cluster
@@ -69,7 +70,7 @@ def test_checkpoint_follows_a_skipped_frame(make_cluster):
     cluster = make_cluster("--archive", settings=SETTINGS)
     (cluster.directory / "archive").rename(cluster.directory / "unmounted")
     positions = write_transfers(cluster.connect_primary(), "gap", mebibytes=4)
-    wait_until_flushed(cluster, positions["gap-127"])
+    flush_stores(cluster)
     cluster.stop_cluster()
     for name in NODES:
         damage_payload(cluster, name, "gap-40", positions["gap-40"])

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from ..support.cluster import NODES
-from ..support.damage import (assert_node_payloads, count_data_losses, has_replaced_store,
+from ..support.damage import (assert_node_payloads, count_data_losses, flush_stores, has_replaced_store,
                               list_nodes_with_replaced_store)
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, parse_map
@@ -180,6 +180,7 @@ def test_missing_first_payload_segment_is_copied_with_a_new_store(make_cluster):
 def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
     cluster = make_cluster(settings=FAST_SCRUBBER)
     positions = fill_cluster(cluster)
+    flush_stores(cluster)
     stop_with_applied_log(cluster)
     for name in NODES:
         damage_payload(cluster, name, OLD_ID, positions[OLD_ID])

@@ -30,6 +30,12 @@ def flush_store(cluster, name):
     cluster.run_admin_command("backup", "--to", cluster.directory / "backups" / name, "--node", name)
 
 
+def flush_stores(cluster):
+    """Call it before damaging every copy of a frame: no recovery can pass it if no store has applied it."""
+    for name in cluster.list_running("node"):
+        flush_store(cluster, name)
+
+
 def remove_store_files(cluster, name):
     """Afterwards all the log of the stopped node `name` is unapplied."""
     for path in (cluster.directory / name / "store").iterdir():

@@ -13,7 +13,7 @@ All were in unreleased code. `tests/integration/backup/test_archive_limits.py` h
 | A restore wrote the whole archive to the node's disk | Replace a location, and restore from a checkpoint of its fill. With 60 MiB archived and 1 to 7 MiB on each node, `log/` reached 63 MiB | The restore downloaded all log from the checkpoint's `hold_lsn`, which is the archive's start during a fill | Fixed: 3 MiB |
 | `archive transfers` omitted transfers silently | Write 32 transfers, and list their time range at once: no line, and exit status 0 | An `--until` beyond the archive's end was no omission | Fixed: exit status 1 |
 | `archive transfers` merged binary ids | The ids `ff fe` and `ff fd` printed alike | Bytes that are not UTF-8 were replaced | Fixed: `id_base64` |
-| No write after `archive skip` can be restored | Damage an unarchived payload on every node, and skip it | The checkpoint needs the damaged segment | [Open](../bugs/skipped-frame-blocks-checkpoints.md) |
+| No write after `archive skip` can be restored | Damage an unarchived payload on every node, and skip it | The checkpoint needs the damaged segment | [Fixed later](../bugs/skipped-frame-blocks-checkpoints.md) |
 
 ## Limits that stay
 

@@ -11,7 +11,7 @@ This entry covers the node's side: uploading, trimming and reading. [The manual]
 | | Invariant | Mutation points |
 |---|---|---|
 | 1 | An object holds only committed frames of its branch's history | `archive_uncommitted_log`, `archive_without_branches` |
-| 2 | An entry's end covers only objects that were read back, without a hole, from the location with the entry's id | `count_object_without_read_back`, `fill_across_missing_object`, `extend_emptied_archive`, `trust_emptied_archive`, `accept_report_of_other_branch` |
+| 2 | An entry's end covers only objects that were read back, without a hole, from the location with the entry's id | `count_object_without_read_back`, `fill_across_missing_object`, `extend_emptied_archive`, `trust_emptied_archive`, `trust_stale_archive`, `accept_report_of_other_branch` |
 | 3 | A node trims only below what the required locations hold, by the durable state of its store | `trim_after_one_archive`, `trim_unarchived_log` |
 | 4 | Every payload is in `log_payload_ranges`, in the store, archived or expired | The simulator's final check of every node's payloads |
 | 5 | Object boundaries are a function of the log and the logged gaps | Two uploaders would report a mismatch |
@@ -93,6 +93,25 @@ A quiet host (steal under 1%) then repeated 150,000/s:
 **The p99 still misses its target of +0.5 ms:** it rises by 1.3 to 2.9 ms, instead of over 30.
 The lag met its target again, and an uploader needs about 40% less CPU than before. **300,000/s with both archives on this one machine was not sustained in any run.**
 
+## Stale copies of a location
+
+A copy or a snapshot of a location has the same id, so it counted as complete, and the nodes could trim log that one site held.
+
+The uploader now checks that the location has its last counted object: after each upload, and with each probe of the id (every 5 s). That costs one read of a byte each time.
+If the object is missing, it reports an earlier end, and the primary lowers the entry and starts a new generation. The hold LSN falls, and the ordinary fill does the rest.
+The earlier end lies at least 768 MiB before an object that the copy has, because a copy can lack any of the 12 uploads that were in progress.
+
+| Option that lost | Reason |
+|---|---|
+| Check only at a start and after an outage | A volume can be exchanged between two requests, and the next object then hides the hole |
+| Stop uploading until `archive verify` has run | The nodes still trim up to the logged end |
+| Treat the copy as a replacement | One lost object would copy years of log across the link, and nothing is trimmed meanwhile |
+
+## Hung directories
+
+No thread can leave a call to a hung network file system. At a shutdown the node therefore waits 5 s for the requests to a directory, and then ends the process without closing its store. The log is flushed by then.
+Running each request on a detached thread would also give a timeout, but needs a copy of each object of 16 MiB. A timer on the whole shutdown would interrupt a long flush of the store.
+
 ## Bugs found before the release
 
 | Bug | Found by | Fix |
@@ -105,4 +124,6 @@ The lag met its target again, and an uploader needs about 40% less CPU than befo
 - The repair of a node's damaged segment asks only its peers, not the archive. Reads of that range do use the archive.
 - After `archive stop`, trimmed payloads are not copied back to the nodes.
 - Payloads never leave the archive, whatever `payload_retention` says.
-- A request to a directory has no timeout. A hung network file system blocks its threads, and the node's shutdown.
+- A request to a directory has no timeout. A hung network file system blocks the threads that use it.
+- A copy of a location that has its newest object but lacks an older one is found only by `archive verify`.
+- A fill stops for ever at an object that no location and no node has. Only `archive stop` lets the nodes trim again.

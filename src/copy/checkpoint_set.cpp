@@ -146,15 +146,15 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
       *manifest.mutable_deferred_log() =
           encode_ranges(subtract_ranges(unite_ranges(deferred_log, missing_log), ranges));
     }
-    for (const Lsn lsn : unrepairable_lsns) {
-      if (!request.accepts_damaged_frames() || !overlaps_range(ranges, {lsn, lsn + 1})) continue;
-      const auto damaged_ranges =
-          export_damaged_frames(file_system, origin_.log, lsn, state->position.lsn, path);
-      SITELOG_RETURN_IF_ERROR(damaged_ranges);
-      ranges = subtract_ranges(ranges, *damaged_ranges);
-    }
-    ranges.push_back({state->position.lsn, Lsn::max()});
   }
+  for (const Lsn lsn : unrepairable_lsns) {
+    if (!request.accepts_damaged_frames() || !overlaps_range(ranges, {lsn, lsn + 1})) continue;
+    const auto damaged_ranges =
+        export_damaged_frames(file_system, origin_.log, lsn, state->position.lsn, path);
+    SITELOG_RETURN_IF_ERROR(damaged_ranges);
+    ranges = subtract_ranges(ranges, *damaged_ranges);
+  }
+  if (!request.is_for_backup()) ranges.push_back({state->position.lsn, Lsn::max()});
   *manifest.mutable_log_ranges() = encode_ranges(merge_ranges(ranges));
 
   const auto names = file_system.list_directory(path);

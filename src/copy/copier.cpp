@@ -183,7 +183,7 @@ void Copier::supervise_source() {
   if (!options_.is_for_backup) spdlog::warn("cannot rebuild from {}: {}", name, failure->reason);
   ++source.failure_count;
   // The log comes from all holders, so another source would fail at the same frame.
-  accepts_damaged_frames_ = !options_.is_for_backup;
+  accepts_damaged_frames_ = options_.allows_damaged_log;
   needs_new_checkpoint_ = true;
   new_source_ = nullptr;
 }
@@ -382,7 +382,7 @@ void Copier::handle_download(const ByteRange& range, const FileWriter::Outcome& 
 
 void Copier::handle_log_failure(store::LsnRange range, const Error& error) {
   failure_detector_.record_log_failure(range.begin, error, get_time());
-  if (options_.is_for_backup || needs_new_checkpoint_) return;
+  if (!options_.allows_damaged_log || needs_new_checkpoint_) return;
   const std::optional<CopyOffer>& offer = holders_.get_holder(source_).offer;
   // The timeout lets a source repair its log, so it ends once the source has failed to. Otherwise: each
   // checkpoint that precedes its source's verdict costs a timeout, and a chain of relays adds them up while

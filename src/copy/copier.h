@@ -26,6 +26,8 @@ class Copier {
     Lsn min_lsn;                        // Of the checkpoint.
     bool is_for_backup = false;         // Takes a new checkpoint, with all the log before it and none after.
     bool accepts_deferred_log = false;  // As in OpenCheckpoint.
+    // After a failure, the copy takes the frames that its source cannot repair as they are.
+    bool allows_damaged_log = !is_for_backup;
     // Once the store is complete and at most this much log is missing, the copy stops following new log.
     std::uint64_t final_log_bytes = 0;
     const log::Log* old_log = nullptr;  // The one that a rebuild replaces. It must outlive the copier.

@@ -15,10 +15,6 @@ using std::filesystem::path;
 constexpr const char* kDamagedExtension = ".damaged";
 constexpr std::size_t kBatchBytes = 256 * kKiB;
 
-std::string format_file_name(store::LsnRange range) {
-  return log::format_segment_name({range.begin, range.end}) + kDamagedExtension;
-}
-
 std::optional<store::LsnRange> parse_file_name(const path& name) {
   const auto segment_name = log::parse_segment_name(name.stem().native());
   if (name.extension() != kDamagedExtension || !segment_name || !segment_name->end_lsn) return std::nullopt;
@@ -110,6 +106,10 @@ Result<> write_range(env::FileSystem& file_system, const path& file_path, store:
 
 }  // namespace
 
+std::string format_damaged_file_name(store::LsnRange range) {
+  return log::format_segment_name({range.begin, range.end}) + kDamagedExtension;
+}
+
 LsnRanges find_damaged_frames(const log::Log& log, Lsn first_lsn, Lsn end_lsn) {
   const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
   end_lsn = std::min(end_lsn, segment.end_lsn);
@@ -124,7 +124,7 @@ Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log:
   const LsnRanges ranges = find_damaged_frames(log, first_lsn, end_lsn);
   for (const store::LsnRange range : ranges)
     SITELOG_RETURN_IF_ERROR(
-        copy_stored_range(file_system, log, range, output_directory / format_file_name(range)));
+        copy_stored_range(file_system, log, range, output_directory / format_damaged_file_name(range)));
   return ranges;
 }
 
@@ -145,12 +145,23 @@ LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {
   return ranges;
 }
 
+Result<LsnRanges> list_damaged_frames(env::FileSystem& file_system, const path& store_directory) {
+  const auto names = file_system.list_directory(store_directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  LsnRanges ranges;
+  for (const std::string& name : *names) {
+    if (const auto range = parse_file_name(name)) ranges.push_back(*range);
+  }
+  std::ranges::sort(ranges, {}, &LsnRange::begin);
+  return ranges;
+}
+
 // The bytes are copied, because `store/` and `log/` can be on different volumes.
 Result<std::set<path>> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy,
                                              const log::Log* old_log) {
   std::set<path> unreadable_paths;
   for (const store::LsnRange range : list_damaged_frames(copy.get_manifest())) {
-    const auto file = file_system.open_file(copy.path / "store" / format_file_name(range),
+    const auto file = file_system.open_file(copy.path / "store" / format_damaged_file_name(range),
                                             env::OpenMode::kRead, env::Caching::kBuffered);
     SITELOG_RETURN_IF_ERROR(file);
     const auto read_part = [&](Lsn lsn, std::size_t byte_count) {
@@ -175,15 +186,13 @@ Result<std::set<path>> import_damaged_frames(env::FileSystem& file_system, const
 
 Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,
                                const path& store_directory) {
-  const auto names = file_system.list_directory(store_directory);
-  SITELOG_RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
-    const std::optional<store::LsnRange> range = parse_file_name(name);
-    if (!range) continue;
-    if (const std::optional<Lsn> lsn = find_damaged_frame(log, *range)) {
+  const Result<LsnRanges> ranges = list_damaged_frames(file_system, store_directory);
+  SITELOG_RETURN_IF_ERROR(ranges);
+  for (const LsnRange range : *ranges) {
+    if (const std::optional<Lsn> lsn = find_damaged_frame(log, range)) {
       log.report_damage(*lsn);
     } else {
-      SITELOG_RETURN_IF_ERROR(file_system.remove_file(store_directory / name));
+      SITELOG_RETURN_IF_ERROR(file_system.remove_file(store_directory / format_damaged_file_name(range)));
     }
   }
   return {};

@@ -1,4 +1,4 @@
-// A rebuild's checkpoint carries the frames that its source cannot repair, if no other source can deliver.
+// The checkpoint of a rebuild, a backup or the archive can carry the frames that its source cannot repair.
 // They travel unverified as store files, because each intact payload in them is still readable. The receiver
 // makes them segments, and so has the source's damage, which it repairs like any other. The functions block.
 #pragma once
@@ -23,6 +23,11 @@ Result<> copy_stored_range(env::FileSystem& file_system, const log::Log& log, Ls
 
 // Returns the ranges of the files of that kind in `manifest`.
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest);
+// The same for the files in `store_directory`.
+Result<LsnRanges> list_damaged_frames(env::FileSystem& file_system,
+                                      const std::filesystem::path& store_directory);
+// Returns the name of the file for `range`.
+std::string format_damaged_file_name(LsnRange range);
 
 // Makes segments of them, unless `copy` already has that log. Where the receiver's `old_log`, which can be
 // null, has bytes of its own, it keeps those, so that no copy of a payload is lost. Returns the files of

@@ -69,7 +69,8 @@ std::optional<CopyFailure> SourceFailureDetector::find_failure(const CopyState& 
   if (const int count = lost_checkpoint_counts_[source_]; count >= kMaxLostCheckpointCount)
     return CopyFailure{source_, fmt::format("{} of its checkpoints were lost or damaged", count)};
   for (const auto& [lsn, failure] : log_failures_) {
-    if (failure.duration >= kErrorTimeout + state.extra_timeout) return CopyFailure{source_, failure.reason};
+    if (failure.duration >= kErrorTimeout + state.extra_timeout)
+      return CopyFailure{source_, failure.reason, /*is_log_damaged=*/true};
   }
   const IdleState& idle = idle_states_[source_];
   const bool has_error = !idle.source_error.empty() || !idle.local_error.empty();

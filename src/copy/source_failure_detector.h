@@ -12,6 +12,7 @@ namespace sitelog::replication {
 struct CopyFailure {
   std::string source;  // Empty if the receiver's own disk is the cause.
   std::string reason;
+  bool is_log_damaged = false;
 };
 
 // Decides that the source of a rebuild or a backup cannot deliver. Bytes that arrive do not refute that: the

@@ -35,6 +35,8 @@ class CopyService {
   // Any thread. The log from here on must not be trimmed.
   Lsn get_pinned_lsn() { return is_log_pinned_ ? Lsn{} : server_.get_checkpoints().get_pinned_lsn(); }
   consensus::LogHealth get_log_health(std::int64_t scrub_time_ms) const;
+  // The applied frames that this node has repeatedly failed to repair from any member.
+  const LsnRanges& get_unrepairable_log() const { return state_.unrepairable_log; }
 
  private:
   enum class Handover : std::uint8_t { kDue, kRunning, kDone };

@@ -72,8 +72,12 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       tick_timer_(io_context_, kTickInterval, [this] { handle_tick(); }) {}
 
 Node::~Node() {
-  archived_log_.cancel_requests();
-  archive_.cancel_requests();
+  // Only the end of the process stops such a thread. `run` has flushed the log, and the next start replays
+  // it.
+  if (!archived_log_.cancel_requests() || !archive_.cancel_requests()) {
+    spdlog::error("exiting without closing the store, because the directory of an archive does not respond");
+    std::_Exit(stop_deadline_ ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
   copy_host_.stop_jobs();
   archive_host_.stop_jobs();
 }
@@ -108,6 +112,7 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .start_barrier = [this] { return start_barrier(); },
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
+      .get_unrepairable_log = [this] { return copies_.get_unrepairable_log(); },
       .attest = [this] { return replica_.attest(); },
       .list_gateways =
           [this] {
@@ -193,7 +198,7 @@ void Node::handle_tick() {
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
   archive_.handle_tick(is_primary_, maintenance_.get_spare_bytes());
-  checkpoints_.handle_tick(maintenance_.is_space_low_for_copies());
+  checkpoints_.handle_tick(maintenance_.is_space_low_for_copies(), copies_.get_unrepairable_log());
   clients_.handle_tick(get_time());
 }
 

@@ -28,11 +28,12 @@ bool contains_address(const std::vector<LsnRange>& ranges, Lsn address) {
 
 }  // namespace
 
-PayloadVerifier::PayloadVerifier(const Database& database, Lsn end_lsn)
+PayloadVerifier::PayloadVerifier(const Database& database, Lsn end_lsn, LsnRanges damaged_log)
     : storage_(database.storage_),
       log_(database.log_),
       state_(storage_.get_applied_state()),
-      end_lsn_(end_lsn) {
+      end_lsn_(end_lsn),
+      damaged_log_(std::move(damaged_log)) {
   const Lsn start_lsn = database.log_.get_start_lsn();
   for (const log::SegmentInfo& segment : database.log_.list_segments()) {
     if (segment.end_lsn <= start_lsn) log_ranges_.push_back({segment.start_lsn, segment.end_lsn});
@@ -48,7 +49,8 @@ void PayloadVerifier::add_reference(const PayloadReference& payload) {
     hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
     return;
   }
-  logged_hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
+  if (!contains_address(damaged_log_, payload.address))
+    logged_hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
   if (!contains_address(log_ranges_, payload.address))
     last_missing_address_ = std::max(last_missing_address_.value_or(Lsn{}), payload.address);
 }
@@ -79,7 +81,7 @@ Result<std::uint64_t> PayloadVerifier::verify_payloads(const std::stop_token& st
 }
 
 Result<> PayloadVerifier::verify_logged_payloads() {
-  for (std::vector<LsnRange> ranges = state_.log_payload_ranges; !ranges.empty();) {
+  for (LsnRanges ranges = subtract_ranges(state_.log_payload_ranges, damaged_log_); !ranges.empty();) {
     const Result<LoggedPayloads> logged = take_oldest_payloads(log_, ranges, kIntervalBytes);
     SITELOG_RETURN_IF_ERROR(logged);
     for (const StoredPayload& payload : logged->payloads)

@@ -13,8 +13,8 @@ namespace sitelog::store {
 // The caller keeps the log pinned, and verifies the frames of its segments.
 class PayloadVerifier {
  public:
-  // `end_lsn` is the position of the snapshot.
-  PayloadVerifier(const Database& database, Lsn end_lsn);
+  // `end_lsn` is the position of the snapshot. verify_logged_payloads omits the frames in `damaged_log`.
+  PayloadVerifier(const Database& database, Lsn end_lsn, LsnRanges damaged_log = {});
 
   void add_reference(const PayloadReference& payload);
 
@@ -31,6 +31,7 @@ class PayloadVerifier {
   const log::Log& log_;
   const StorageState state_;
   const Lsn end_lsn_;
+  const LsnRanges damaged_log_;
   std::vector<LsnRange> log_ranges_;
   std::uint64_t payload_count_ = 0;
   std::optional<Lsn> last_missing_address_;

@@ -117,7 +117,6 @@ TEST_P(ArchiveTest, UploadsOnlyCommittedLog) {
   }));
 }
 
-// Catches: trust_emptied_archive
 TEST_P(ArchiveTest, EmptiedLocationIsFilledFromTheOther) {
   ASSERT_NO_FATAL_FAILURE(start_archiving());
   sites_.empty_location(kDr);
@@ -125,7 +124,43 @@ TEST_P(ArchiveTest, EmptiedLocationIsFilledFromTheOther) {
   check_archives();
 }
 
+// Catches: trust_emptied_archive
+TEST_P(ArchiveTest, LocationWithAnotherIdIsFilledAlthoughItHasTheLastObject) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  run_for(4s);
+  const archive::BranchId branch = archive::get_last_branch_id(get_status().state());
+  const Lsn first_lsn = get_or_throw(archive::list_log_objects(sites_.get_store(kDr), branch, {}, 1)).at(0);
+  std::map<std::string, std::string> objects = sites_.get_store(kDr).copy_objects();
+  objects.erase(std::string(archive::kLocationIdName));
+  objects.erase(archive::format_log_object_name(branch, first_lsn));
+  sites_.empty_location(kDr);
+  store_objects(kDr, objects);
+  check_archives();
+}
+
+// Catches: trust_stale_archive
+TEST_P(ArchiveTest, StaleCopyOfAnIdleLocationIsFilled) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  const std::map<std::string, std::string> objects = sites_.get_store(kDr).copy_objects();
+  ASSERT_NO_FATAL_FAILURE(check_archives());
+  sites_.empty_location(kDr);
+  store_objects(kDr, objects);
+  check_archives();
+}
+
 // Catches: extend_emptied_archive
+TEST_P(ArchiveTest, StaleCopyIsNotExtendedUnderLoad) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  for (int count = 0; count < 3; ++count) {
+    const std::map<std::string, std::string> objects = sites_.get_store(kDr).copy_objects();
+    run_for(6s);
+    sites_.empty_location(kDr);
+    store_objects(kDr, objects);
+    run_for(7s);
+  }
+  check_archives();
+}
+
 TEST_P(ArchiveTest, ObjectsInAnEmptyMountPointDoNotCountForTheVolume) {
   ASSERT_NO_FATAL_FAILURE(start_archiving());
   for (int count = 0; count < 3; ++count) {

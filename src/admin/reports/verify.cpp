@@ -56,11 +56,13 @@ void wait_for_catch_up(const std::vector<Connection>& connections) {
 
 // Holds the nodes, and returns the request for their digests. Replaces the connection of each node that does
 // not hold within `timeout` with its error.
-node::GetDigestRequest hold_nodes(std::vector<Connection>& connections, Duration timeout) {
+node::GetDigestRequest hold_nodes(std::vector<Connection>& connections, Duration timeout,
+                                  bool allows_damaged_log) {
   node::GetDigestRequest range;
   range.set_hold_id(make_random_id());
   node::NodeRequest request;
   request.mutable_hold_state()->set_hold_id(range.hold_id());
+  request.mutable_hold_state()->set_allows_damaged_log(allows_damaged_log);
   const auto holds = map_in_parallel(
       connections, [&](const Connection& connection) { return call_node(connection, request, timeout); });
   for (std::size_t index = 0; index < holds.size(); ++index) {
@@ -98,6 +100,7 @@ Json make_digest_json(const std::string& name, const GetDigestResponse& digest) 
           {"key_count", digest.key_count()},
           {"account_count", digest.account_count()},
           {"payload_count", digest.payload_count()},
+          {"damaged_log_bytes", digest.damaged_log_bytes()},
           {"balance_sum", digest.balance_sum()},
           {"opening_balance_sum", digest.opening_balance_sum()}};
 }
@@ -105,7 +108,8 @@ Json make_digest_json(const std::string& name, const GetDigestResponse& digest) 
 }  // namespace
 
 std::vector<ReplicaDigest> fetch_digests(const ClusterClient& client,
-                                         const consensus::Configuration& configuration, Duration timeout) {
+                                         const consensus::Configuration& configuration, Duration timeout,
+                                         bool allows_damaged_log) {
   // All connections are opened first, so that an unreachable node does not prolong the others' holds.
   std::vector<Connection> connections = map_in_parallel(
       configuration.members(),
@@ -114,11 +118,11 @@ std::vector<ReplicaDigest> fetch_digests(const ClusterClient& client,
 
   node::NodeRequest request;
   const TimePoint start_time = get_time();
-  *request.mutable_get_digest() = hold_nodes(connections, kHoldTimeout);
+  *request.mutable_get_digest() = hold_nodes(connections, kHoldTimeout, allows_damaged_log);
   if (get_time() - start_time > kMaxHoldSkew) {
     // A slow node has used up the others' holds. The second attempt does not wait for such a node.
     std::this_thread::sleep_for(kHoldExpiryDelay);
-    *request.mutable_get_digest() = hold_nodes(connections, kMaxHoldSkew);
+    *request.mutable_get_digest() = hold_nodes(connections, kMaxHoldSkew, allows_damaged_log);
   }
   const auto responses = map_in_parallel(
       connections, [&](const Connection& connection) { return call_node(connection, request, timeout); });
@@ -167,6 +171,12 @@ Report compare_digests(const std::vector<ReplicaDigest>& replicas) {
   const auto add_failure = [&](std::string_view description, const std::vector<std::string>& names) {
     if (!names.empty()) report.text += fmt::format("FAILED: {}: {}\n", description, fmt::join(names, ", "));
   };
+  for (const auto& [name, digest] : replicas) {
+    if (digest && digest->damaged_log_bytes() != 0) {
+      report.text += fmt::format("WARNING: {} omitted {} bytes of log that no member can repair\n", name,
+                                 digest->damaged_log_bytes());
+    }
+  }
   add_failure("different from the other replicas", different_nodes);
   add_failure("the balances do not sum to the opening balances", unbalanced_nodes);
   add_failure("not verified", unverified_nodes);

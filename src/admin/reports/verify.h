@@ -13,9 +13,11 @@ struct ReplicaDigest {
   Result<node::GetDigestResponse> digest;
 };
 
-// Fetches every member's digests at one committed LSN, while writes continue.
+// Fetches every member's digests at one committed LSN, while writes continue. With `allows_damaged_log`, each
+// omits the frames that no member can repair.
 std::vector<ReplicaDigest> fetch_digests(const ClusterClient& client,
-                                         const consensus::Configuration& configuration, Duration timeout);
+                                         const consensus::Configuration& configuration, Duration timeout,
+                                         bool allows_damaged_log);
 
 // Succeeds if every replica answered, all are equal and money is conserved on each.
 Report compare_digests(const std::vector<ReplicaDigest>& replicas);

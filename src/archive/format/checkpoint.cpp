@@ -4,12 +4,14 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <set>
 
 #include "archive/format/object_download.h"
 #include "archive/format/object_upload.h"
 #include "archive/format/read_ahead.h"
 #include "base/encoding.h"
 #include "copy/copy_check.h"
+#include "copy/damaged_frames.h"
 #include "copy/file_writer.h"
 #include "env/checksummed_file.h"
 #include "log/segment_file.h"
@@ -43,13 +45,25 @@ bool is_valid_path(const path& file_path) {
   return file_path.parent_path() == (is_segment ? "log" : "store") && !name.empty() && !name.starts_with('.');
 }
 
+std::string format_segment_path(LsnRange range) {
+  return "log/" + log::format_segment_name({range.begin, range.end});
+}
+
+bool is_damaged_segment(const path& file_path, const std::set<std::string>& manifest_paths) {
+  const auto name = log::parse_segment_name(file_path.filename().native());
+  return name && name->end_lsn &&
+         manifest_paths.contains("store/" +
+                                 replication::format_damaged_file_name({name->start_lsn, *name->end_lsn}));
+}
+
 class CheckpointWriter {
  public:
   CheckpointWriter(ObjectStore& store, const CheckpointName& name, std::stop_token stop_token)
       : store_(store), name_(name), stop_token_(std::move(stop_token)) {}
 
-  Result<> add_store_file(const replication::CopyDisk& disk, const path& file_path, CheckpointFile& entry) {
-    entry.set_path(path("store") / file_path.filename());
+  Result<> add_file(const replication::CopyDisk& disk, const path& file_path, const path& entry_path,
+                    CheckpointFile& entry) {
+    entry.set_path(entry_path);
     const auto file = disk.file_system.open_file(file_path, env::OpenMode::kRead, env::Caching::kDirect);
     SITELOG_RETURN_IF_ERROR(file);
     for (std::uint64_t offset = 0;; offset += kChunkBytes) {
@@ -61,7 +75,7 @@ class CheckpointWriter {
   }
 
   Result<> add_segment(const log::Log& log, LsnRange range, CheckpointFile& entry) {
-    entry.set_path("log/" + log::format_segment_name({range.begin, range.end}));
+    entry.set_path(format_segment_path(range));
     std::string chunk;
     for (Lsn lsn = range.begin; lsn < range.end;) {
       const auto frames = log.read_frames(lsn, std::min<std::uint64_t>(kChunkBytes, range.end - lsn));
@@ -122,13 +136,26 @@ Result<CheckpointName> upload_files(ObjectStore& store, const replication::CopyD
   CheckpointWriter writer(store, name, upload.stop_token);
   const auto segments = list_unarchived_segments(origin.log, *state, upload.unarchived_ranges);
   SITELOG_RETURN_IF_ERROR(segments);
-  for (const LsnRange segment : *segments)
+  LsnRanges intact_log = *segments;
+  for (const LsnRange candidate : intersect_ranges(*segments, upload.unrepairable_log)) {
+    const Result<LsnRanges> damaged_log = replication::export_damaged_frames(
+        disk.file_system, origin.log, candidate.begin, candidate.end, directory);
+    SITELOG_RETURN_IF_ERROR(damaged_log);
+    intact_log = subtract_ranges(intact_log, *damaged_log);
+    // The exported file is uploaded twice: as a segment here, and below as the store's record of the damage.
+    for (const LsnRange range : *damaged_log) {
+      SITELOG_RETURN_IF_ERROR(writer.add_file(disk, directory / replication::format_damaged_file_name(range),
+                                              format_segment_path(range), *manifest.add_files()));
+    }
+  }
+  for (const LsnRange segment : intact_log)
     SITELOG_RETURN_IF_ERROR(writer.add_segment(origin.log, segment, *manifest.add_files()));
   const auto file_names = disk.file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(file_names);
   for (const std::string& file_name : *file_names) {
     const path file_path = directory / file_name;
-    SITELOG_RETURN_IF_ERROR(writer.add_store_file(disk, file_path, *manifest.add_files()));
+    SITELOG_RETURN_IF_ERROR(
+        writer.add_file(disk, file_path, path("store") / file_name, *manifest.add_files()));
     // It comes second, so that damage before the upload has read a byte fails the checkpoint.
     SITELOG_RETURN_IF_ERROR(
         replication::FileVerifier(file_path).verify_file(disk, file_path).or_else(report_corruption));
@@ -202,13 +229,17 @@ Result<> download_checkpoint(const Locations& locations, const CheckpointName& n
                              const CheckpointManifest& manifest, const replication::CopyDisk& disk,
                              const path& directory) {
   std::vector<std::string> hashes;
-  for (const CheckpointFile& file : manifest.files())
+  std::set<std::string> paths;
+  for (const CheckpointFile& file : manifest.files()) {
     hashes.insert(hashes.end(), file.chunk_hashes().begin(), file.chunk_hashes().end());
+    paths.insert(file.path());
+  }
   ReadAhead<Result<SharedBytes>> chunks(hashes, [&](const std::string& hash) {
     return download_object(locations, format_chunk_name(name, hash), std::bind_front(check_chunk, hash));
   });
   for (const CheckpointFile& file : manifest.files()) {
-    replication::FileWriter writer(disk, directory / file.path(), /*offset=*/0);
+    replication::FileWriter writer(disk, directory / file.path(), /*offset=*/0,
+                                   {.accepts_damage = is_damaged_segment(file.path(), paths)});
     Result<> status;
     for (int index = 0; status && index < file.chunk_hashes_size(); ++index) {
       status = chunks.take_next().value().and_then([&](const SharedBytes& bytes) {

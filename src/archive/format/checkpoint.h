@@ -34,6 +34,7 @@ struct CheckpointUpload {
   BranchId branch;
   std::int64_t unix_time_ms = 0;
   LsnRanges unarchived_ranges;  // At frame boundaries.
+  LsnRanges unrepairable_log;   // The checkpoint carries such frames unverified; any other damage fails it.
   std::stop_token stop_token;
 };
 

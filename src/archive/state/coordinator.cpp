@@ -74,7 +74,13 @@ void Coordinator::handle_location_report(const std::string& node, const consensu
   }
   supervision.checkpoint_time_ms = std::max(supervision.checkpoint_time_ms, report.checkpoint_time_ms());
   if (report.generation() != state_.generation()) return;
-  if (report.end().lsn() > entry.end().lsn()) {
+  if (report.has_rewound_end()) {
+    spdlog::warn("the archive of site {} has lost its newest objects, and is filled again from LSN {}",
+                 entry.site(), report.rewound_end().lsn());
+    rewind_entry(state_, entry, report.rewound_end());
+    supervision = {};
+    log_state();
+  } else if (report.end().lsn() > entry.end().lsn()) {
     const Result<> advanced = advance_entry(state_, entry, report.end());
     has_progress_ |= advanced.has_value();
     supervision.error = advanced ? "" : advanced.error().message;

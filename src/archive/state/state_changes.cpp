@@ -109,6 +109,12 @@ Result<> advance_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePo
   return {};
 }
 
+// The new generation voids the reports that are in flight, which have the old end.
+void rewind_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePoint& end) {
+  if (end.lsn() < entry.end().lsn()) *entry.mutable_end() = end;
+  state.set_generation(state.generation() + 1);
+}
+
 void skip_log(ArchiveState& state, Lsn end_lsn) { add_gaps(state, {{Lsn{state.head().lsn()}, end_lsn}}); }
 
 }  // namespace sitelog::archive

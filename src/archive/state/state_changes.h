@@ -22,6 +22,8 @@ void set_location_id(ArchiveState& state, ArchiveEntry& entry, const std::string
 
 // Raises the end of `entry` to `end`. Fails if that contradicts another archive.
 Result<> advance_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePoint& end);
+// For a location that has lost the objects after `end`.
+void rewind_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePoint& end);
 
 // Leaves the log from the head to `end_lsn`, a frame boundary, out of the archives.
 void skip_log(ArchiveState& state, Lsn end_lsn);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <mutex>
 #include <set>
 
@@ -21,6 +22,7 @@ using std::filesystem::path;
 constexpr const char* kIncompleteDirectory = ".incomplete";
 constexpr auto kMaxIncompleteAge = std::chrono::hours(1);
 constexpr std::size_t kMaxCachedDirectoryCount = 1024;
+constexpr auto kCancellationTimeout = std::chrono::seconds(5);
 
 // Unlike FileSystem::sync_directory, it returns a failure.
 Result<> try_sync_directory(const path& directory) {
@@ -62,6 +64,8 @@ class DirectoryStore final : public ObjectStore {
 
   Result<SharedBytes> read_range(const std::string& name, std::uint64_t offset,
                                  std::uint64_t byte_count) override {
+    const auto request = start_request();
+    SITELOG_RETURN_IF_ERROR(request);
     // The page cache would hide what the disk holds from the check after an upload.
     const auto file =
         env::get_posix_file_system().open_file(root_ / name, env::OpenMode::kRead, env::Caching::kDirect);
@@ -74,12 +78,16 @@ class DirectoryStore final : public ObjectStore {
 
   Result<std::vector<std::string>> list_after(const std::string& prefix, const std::string& start_after,
                                               std::size_t max_count) override {
+    const auto request = start_request();
+    SITELOG_RETURN_IF_ERROR(request);
     std::vector<std::string> names;
     SITELOG_RETURN_IF_ERROR(append_names(prefix, start_after, max_count, names));
     return names;
   }
 
   Result<std::vector<std::string>> list_directories(const std::string& prefix) override {
+    const auto request = start_request();
+    SITELOG_RETURN_IF_ERROR(request);
     Result<std::vector<std::string>> entries = list_entries(prefix);
     SITELOG_RETURN_IF_ERROR(entries);
     std::vector<std::string> directories;
@@ -89,9 +97,31 @@ class DirectoryStore final : public ObjectStore {
     return directories;
   }
 
+  bool cancel_requests() override {
+    std::unique_lock lock(request_mutex_);
+    is_cancelled_ = true;
+    return request_ended_.wait_for(lock, kCancellationTimeout, [this] { return request_count_ == 0; });
+  }
+
   const std::string& get_url() const override { return url_; }
 
  private:
+  struct RequestEnder {
+    void operator()(DirectoryStore* store) const {
+      const std::lock_guard lock(store->request_mutex_);
+      --store->request_count_;
+      store->request_ended_.notify_all();
+    }
+  };
+  using Request = std::unique_ptr<DirectoryStore, RequestEnder>;
+
+  Result<Request> start_request() {
+    const std::lock_guard lock(request_mutex_);
+    if (is_cancelled_) return make_error(ErrorCode::kIo, "the request to {} was cancelled", url_);
+    ++request_count_;
+    return Request(this);
+  }
+
   Result<> check_root() const {
     if (::access((root_ / "").c_str(), F_OK) == 0) return {};
     return make_error(ErrorCode::kIo, "cannot access {}: {}", root_.native(), convert_errno().message);
@@ -170,6 +200,8 @@ class DirectoryStore final : public ObjectStore {
   // `publish` is link or rename. Returns false if it found the name taken.
   Result<bool> publish_object(const path& name, std::string_view bytes,
                               int (*publish)(const char*, const char*)) {
+    const auto request = start_request();
+    SITELOG_RETURN_IF_ERROR(request);
     SITELOG_RETURN_IF_ERROR(create_directories(kIncompleteDirectory));
     SITELOG_RETURN_IF_ERROR(create_directories(name.parent_path()));
     const path incomplete_path = root_ / kIncompleteDirectory / fmt::format("{:016x}", make_random_id());
@@ -190,6 +222,10 @@ class DirectoryStore final : public ObjectStore {
   const path root_;
   std::mutex mutex_;
   std::set<path> durable_directories_;
+  std::mutex request_mutex_;  // Guards the members below.
+  std::condition_variable request_ended_;
+  std::size_t request_count_ = 0;
+  bool is_cancelled_ = false;
 };
 
 }  // namespace

@@ -40,8 +40,9 @@ class ObjectStore {
                                                       std::size_t max_count) = 0;
   // Returns the distinct components that follow `prefix` in a name and are followed by '/', in order.
   virtual Result<std::vector<std::string>> list_directories(const std::string& prefix) = 0;
-  // Makes running and later requests to a server fail within a second, for a shutdown.
-  virtual void cancel_requests() {}
+  // For a shutdown: makes running and later requests fail within a second. A file system cannot interrupt
+  // one, so a directory waits a few seconds for it, and returns false if it still runs.
+  [[nodiscard]] virtual bool cancel_requests() { return true; }
   virtual const std::string& get_url() const = 0;
 
   Result<SharedBytes> read_object(const std::string& name) { return read_range(name, 0, kMaxObjectBytes); }

@@ -31,7 +31,7 @@ class RetryingStore final : public ObjectStore {
   Result<std::vector<std::string>> list_directories(const std::string& prefix) override {
     return run_request<std::vector<std::string>>([&] { return store_->list_directories(prefix); });
   }
-  void cancel_requests() override { store_->cancel_requests(); }
+  bool cancel_requests() override { return store_->cancel_requests(); }
   const std::string& get_url() const override { return store_->get_url(); }
 
  private:

@@ -78,7 +78,10 @@ class S3Store final : public ObjectStore {
     return directories;
   }
 
-  void cancel_requests() override { client_.cancel_requests(); }
+  bool cancel_requests() override {
+    client_.cancel_requests();
+    return true;
+  }
   const std::string& get_url() const override { return url_; }
 
  private:

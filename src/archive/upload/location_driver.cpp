@@ -1,6 +1,5 @@
 #include "archive/upload/location_driver.h"
 
-#include "archive/upload/upload_jobs.h"
 #include "base/text.h"
 #include "base/timing.h"
 
@@ -16,7 +15,8 @@ void LocationDriver::update(const std::string& node_name, const Uploader::Source
   const ArchiveEntry* entry = source != nullptr ? find_entry(*source->state, location_.site) : nullptr;
   is_assigned_ = entry != nullptr && entry->uploader() == node_name;
   is_id_current_ &= is_assigned_;
-  if (is_id_current_ && entry->location_id() == location_id_) {
+  if (rewind_ && (!is_assigned_ || source->state->generation() != rewind_->generation)) rewind_.reset();
+  if (is_id_current_ && entry->location_id() == location_id_ && !rewind_) {
     uploader_.update(*source, *entry);
   } else if (uploader_.is_running()) {
     uploader_.stop();
@@ -26,27 +26,37 @@ void LocationDriver::update(const std::string& node_name, const Uploader::Source
                             : is_assigned_ && !is_id_current_ ? kTickInterval
                                                               : kProbeInterval;
   if (!is_probing_ && (probe_time_ == TimePoint{} || host_.get_time() - probe_time_ >= interval))
-    start_probe();
+    start_probe(is_assigned_ ? source->state : nullptr);
 }
 
 // Only the uploader creates an id, because a location may ignore the condition of a write.
-void LocationDriver::start_probe() {
+void LocationDriver::start_probe(std::shared_ptr<const ArchiveState> state) {
   is_probing_ = true;
+  ArchiveEntry entry = state ? *find_entry(*state, location_.site) : ArchiveEntry();
+  if (uploader_.is_running()) *entry.mutable_end() = uploader_.get_end();
   host_.run_job(
-      [store = location_.store, new_id = is_assigned_ ? std::optional(random_()) : std::nullopt] {
-        return load_location_id(*store, new_id);
+      [store = location_.store, new_id = state ? std::optional(random_()) : std::nullopt,
+       state = std::move(state), entry]() -> Result<ProbeResult> {
+        const Result<std::string> id = load_location_id(*store, new_id);
+        SITELOG_RETURN_IF_ERROR(id);
+        if (!state || *id != entry.location_id()) return ProbeResult{*id};
+        return find_stored_end(*store, *state, entry.end()).map([&](const ArchivePoint& end) {
+          return end.lsn() == entry.end().lsn() ? ProbeResult{*id}
+                                                : ProbeResult{*id, Rewind{state->generation(), end}};
+        });
       },
-      [this, was_assigned = is_assigned_](const Result<std::string>& id) {
+      [this, was_assigned = is_assigned_](const Result<ProbeResult>& probe) {
         is_probing_ = false;
         probe_time_ = host_.get_time();
-        access_error_ = id ? "" : make_printable(id.error().message);
-        if (!id) return;
-        if (*id != location_id_) {
+        access_error_ = probe ? "" : make_printable(probe.error().message);
+        if (!probe) return;
+        if (probe->location_id != location_id_ || probe->rewind) {
           uploader_.stop();
           checkpoint_time_ms_ = 0;
+          rewind_ = probe->rewind;
         }
-        location_id_ = *id;
-        is_id_current_ = was_assigned && is_assigned_ && !id->empty();
+        location_id_ = probe->location_id;
+        is_id_current_ = was_assigned && is_assigned_ && !location_id_.empty();
       });
 }
 
@@ -58,6 +68,10 @@ consensus::LocationReport LocationDriver::make_report() const {
   report.set_is_uploader(is_id_current_);
   report.set_checkpoint_time_ms(checkpoint_time_ms_);
   uploader_.add_progress(report);
+  if (rewind_) {
+    report.set_generation(rewind_->generation);
+    *report.mutable_rewound_end() = rewind_->end;
+  }
   return report;
 }
 

@@ -11,8 +11,8 @@ struct SiteLocation {
   std::shared_ptr<ObjectStore> store;
 };
 
-// One node's work for one [[archive]] table: it watches the location's id, and runs the Uploader while the
-// trim record names this node. It runs on the host's thread.
+// One node's work for one [[archive]] table: it watches the location's id and last object, and runs the
+// Uploader while the trim record names this node. It runs on the host's thread.
 class LocationDriver {
  public:
   // The references must outlive the driver. `seed` is random.
@@ -32,7 +32,18 @@ class LocationDriver {
   void set_checkpoint_time_ms(std::int64_t time_ms) { checkpoint_time_ms_ = time_ms; }
 
  private:
-  void start_probe();
+  // The location lacks the last object that was counted under a trim record of `generation`.
+  struct Rewind {
+    std::uint64_t generation = 0;
+    ArchivePoint end;
+  };
+  struct ProbeResult {
+    std::string location_id;
+    std::optional<Rewind> rewind;
+  };
+
+  // `state` is null unless this node is the uploader.
+  void start_probe(std::shared_ptr<const ArchiveState> state);
 
   replication::CopyHost& host_;
   const SiteLocation location_;
@@ -41,7 +52,8 @@ class LocationDriver {
   std::string location_id_;
   std::string access_error_;
   bool is_assigned_ = false;
-  bool is_id_current_ = false;  // `location_id_` was read during this assignment.
+  bool is_id_current_ = false;    // `location_id_` was read during this assignment.
+  std::optional<Rewind> rewind_;  // Nothing is uploaded until the primary has logged it.
   bool is_probing_ = false;
   TimePoint probe_time_;
   std::int64_t checkpoint_time_ms_ = 0;

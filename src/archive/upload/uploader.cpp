@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "archive/upload/upload_jobs.h"
 #include "base/mutation.h"
 #include "base/text.h"
 #include "base/timing.h"
@@ -73,7 +72,7 @@ void Uploader::fail_attempt(const Error& error) {
 }
 
 void Uploader::continue_scan() {
-  if (!scanner_ || is_scanning_ || objects_.size() >= kMaxObjectCount) return;
+  if (!scanner_ || is_scanning_ || objects_.size() >= kMaxUploadCount) return;
   if (const std::uint64_t epoch = source_.record->epoch(); uploaded_epoch_ != epoch) {
     is_scanning_ = true;
     run_step(
@@ -125,7 +124,7 @@ void Uploader::start_fill(const Error& local_error) {
   const BranchId branch = make_branch(*source_.state, find_branch_index(*source_.state, start_lsn)).id;
   run_step(
       [locations = fill_locations_, state = source_.state, start_lsn, description,
-       max_count = kMaxObjectCount - objects_.size()] {
+       max_count = kMaxUploadCount - objects_.size()] {
         return list_source_objects(locations, *state, start_lsn, max_count)
             .map_error([&](const Error& error) {
               return Error{fmt::format("{}, and {}", description, error.message)};
@@ -171,14 +170,12 @@ void Uploader::upload_encoded_objects() {
                        chained_end_.lsn())});
     }
     pending->object->set_previous_chain(previous_chain);
-    chained_end_.set_lsn(header.end_lsn.get_offset());
-    chained_end_.set_chain(encode_chain(header.compute_chain()));
-    chained_end_.set_time_us(header.last_time_us);
-    pending->end = chained_end_;
+    pending->end = chained_end_ = make_end_point(header);
     pending->is_chained = true;
     run_step(
-        [store = store_, location_id = location_id_, object = std::move(pending->object)] {
-          return upload_counted_object(*store, location_id, *object);
+        [store = store_, location_id = location_id_, state = source_.state, counted_lsn = Lsn{end_.lsn()},
+         object = std::move(pending->object)] {
+          return upload_counted_object(*store, location_id, *state, counted_lsn, *object);
         },
         [this, pending] {
           pending->is_verified = true;

@@ -7,6 +7,7 @@
 #include "archive/format/archive_reader.h"
 #include "archive/state/archive_state.h"
 #include "archive/upload/object_scanner.h"
+#include "archive/upload/upload_jobs.h"
 #include "copy/copy_host.h"
 
 namespace sitelog::archive {
@@ -18,9 +19,6 @@ namespace sitelog::archive {
 // location with the logged id.
 class Uploader {
  public:
-  static constexpr std::size_t kMaxObjectCount =
-      12;  // In progress at once. It bounds the memory and the jobs.
-
   // The log below `commit_lsn` is committed on `history`, which is that of `record`. `state` is its newest
   // trim record, and is on the branch of `record`.
   struct Source {

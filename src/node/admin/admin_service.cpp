@@ -57,7 +57,7 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
           callbacks_.find_expiry_lsn(Duration(request.find_expiry_lsn().retention_ns())).get_offset());
       return send_result(response);
     case NodeRequest::kHoldState:
-      return digest_worker_.hold_state(request.hold_state(), send_result);
+      return digest_worker_.hold_state(request.hold_state(), callbacks_.get_unrepairable_log(), send_result);
     case NodeRequest::kGetDigest:
       return digest_worker_.request_digest(request.get_digest(), disconnection_token, send_result);
     case NodeRequest::kAudit:

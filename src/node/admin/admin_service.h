@@ -26,6 +26,7 @@ class AdminService {
     std::function<Lsn(Duration retention)> find_expiry_lsn;
     std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
+    std::function<LsnRanges()> get_unrepairable_log;
     std::function<Result<>()> attest;
     std::function<ListGatewaysResponse()> list_gateways;
     std::function<void(const consensus::ArchiveCommand&, std::function<void(const Result<>&)>)>

@@ -37,13 +37,15 @@ Result<std::uint64_t> compute_log_digest(const log::Log& log, Lsn from_lsn, Lsn 
 
 }  // namespace
 
-void DigestWorker::hold_state(const HoldStateRequest& request, const Responder& respond) {
+void DigestWorker::hold_state(const HoldStateRequest& request, const LsnRanges& unrepairable_log,
+                              const Responder& respond) {
   {
     const std::lock_guard lock(mutex_);
     if (phase_ != Phase::kIdle) return respond(make_error("another verification is running on this node"));
     phase_ = Phase::kAwaitingRequest;
   }
   hold_id_ = request.hold_id();
+  omitted_log_ = request.allows_damaged_log() ? unrepairable_log : LsnRanges{};
   thread_ = std::jthread(
       [this, respond](const std::stop_token& stop_token) { run_verification(stop_token, respond); });
 }
@@ -68,7 +70,9 @@ void DigestWorker::run_verification(const std::stop_token& stop_token, const Res
   database_.hold_apply();
   NodeResponse response;
   response.mutable_hold_state()->set_commit_lsn(database_.get_visible_lsn().get_offset());
-  response.mutable_hold_state()->set_log_start_lsn(log_.get_start_lsn().get_offset());
+  const Lsn start_lsn =
+      std::max(log_.get_start_lsn(), omitted_log_.empty() ? Lsn{} : omitted_log_.back().end);
+  response.mutable_hold_state()->set_log_start_lsn(start_lsn.get_offset());
   respond_to_hold(response);
   auto pending_snapshot = wait_for_snapshot(stop_token);
   database_.release_apply();
@@ -111,12 +115,14 @@ Result<> DigestWorker::verify_segments(const std::stop_token& stop_token) const 
     SITELOG_RETURN_IF_ERROR(check_segment_exists(file_system_, log_, segment));
     const bool is_cached = log_.read_cached_bytes(Lsn{end_lsn - Lsn{1}}, 1).has_value();
     if (segment.start_lsn >= Lsn{request_.log_start_lsn()} && !is_cached) continue;
-    for (Lsn lsn = segment.start_lsn; lsn < end_lsn;) {
-      if (stop_token.stop_requested()) return make_error("the verification was cancelled");
-      const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kSegmentReadBytes);
-      if (!verified_lsn) log_.report_damage(lsn);
-      SITELOG_RETURN_IF_ERROR(verified_lsn);
-      lsn = *verified_lsn;
+    for (const LsnRange range : subtract_ranges({{segment.start_lsn, end_lsn}}, omitted_log_)) {
+      for (Lsn lsn = range.begin; lsn < range.end;) {
+        if (stop_token.stop_requested()) return make_error("the verification was cancelled");
+        const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kSegmentReadBytes);
+        if (!verified_lsn) log_.report_damage(lsn);
+        SITELOG_RETURN_IF_ERROR(verified_lsn);
+        lsn = *verified_lsn;
+      }
     }
   }
   return {};
@@ -159,6 +165,7 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
   digest.set_key_count(state_digest->row_count);
   digest.set_account_count(ledger_check.get_account_count());
   digest.set_payload_count(*payload_count);
+  digest.set_damaged_log_bytes(count_bytes(omitted_log_));
   digest.set_balance_sum(fmt::to_string(ledger_check.get_balance_sum()));
   digest.set_opening_balance_sum(fmt::to_string(ledger_check.get_opening_balance_sum()));
   return response;

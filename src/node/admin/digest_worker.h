@@ -26,7 +26,8 @@ class DigestWorker {
       : database_(database), log_(log), file_system_(file_system), verify_store_(std::move(verify_store)) {}
 
   // Suspends applying until the digest has its snapshot, or until a timeout.
-  void hold_state(const HoldStateRequest& request, const Responder& respond);
+  void hold_state(const HoldStateRequest& request, const LsnRanges& unrepairable_log,
+                  const Responder& respond);
   // `cancellation_token` ends the verification early, so that an abandoned one does not block the next.
   void request_digest(const GetDigestRequest& request, const std::stop_token& cancellation_token,
                       const Responder& respond);
@@ -45,6 +46,7 @@ class DigestWorker {
   env::FileSystem& file_system_;
   const StoreCheck verify_store_;
   std::uint64_t hold_id_ = 0;
+  LsnRanges omitted_log_;                                                           // Changes only in kIdle.
   std::optional<std::stop_callback<std::function<void()>>> cancellation_callback_;  // Stops `thread_`.
 
   std::mutex

@@ -187,8 +187,10 @@ void ArchiveService::set_checkpoint_time(const std::string& site, std::int64_t u
   }
 }
 
-void ArchiveService::cancel_requests() const {
-  for (const archive::LocationDriver& driver : drivers_) driver.get_location().store->cancel_requests();
+bool ArchiveService::cancel_requests() const {
+  return std::ranges::all_of(drivers_, [](const archive::LocationDriver& driver) {
+    return driver.get_location().store->cancel_requests();
+  });
 }
 
 }  // namespace sitelog::node

@@ -34,7 +34,7 @@ class ArchiveService {
                  Callbacks callbacks, std::uint64_t seed);
 
   static std::size_t count_jobs(std::size_t location_count) {
-    return 1 + location_count * (archive::Uploader::kMaxObjectCount + 4);
+    return 1 + location_count * (archive::kMaxUploadCount + 4);
   }
 
   // `is_primary` is that of the ServingState. `free_bytes` is the disk space that is left for log.
@@ -47,7 +47,7 @@ class ArchiveService {
   Lsn get_pinned_lsn() const { return pinned_lsn_; }
   std::vector<ActiveUpload> list_active_uploads() const;
   void set_checkpoint_time(const std::string& site, std::int64_t unix_time_ms);
-  void cancel_requests() const;  // For a shutdown.
+  [[nodiscard]] bool cancel_requests() const;  // As ObjectStore::cancel_requests.
 
  private:
   bool is_needed() const;

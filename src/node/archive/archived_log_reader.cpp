@@ -1,5 +1,7 @@
 #include "node/archive/archived_log_reader.h"
 
+#include <algorithm>
+
 #include "archive/state/archive_state.h"
 #include "base/system.h"
 #include "base/text.h"
@@ -72,8 +74,8 @@ Result<std::vector<log::Frame>> ArchivedLogReader::read_frames(Lsn lsn, std::siz
   });
 }
 
-void ArchivedLogReader::cancel_requests() const {
-  for (const auto& store : locations_) store->cancel_requests();
+bool ArchivedLogReader::cancel_requests() const {
+  return std::ranges::all_of(locations_, &archive::ObjectStore::cancel_requests);
 }
 
 }  // namespace sitelog::node

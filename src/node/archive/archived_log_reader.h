@@ -22,7 +22,7 @@ class ArchivedLogReader final : public execution::ArchivedLog {
   Result<SharedBytes> read_bytes(Lsn lsn, std::size_t byte_count) const override;
   Result<std::vector<log::Frame>> read_frames(Lsn lsn, std::size_t max_bytes) const override;
 
-  void cancel_requests() const;  // For a shutdown.
+  [[nodiscard]] bool cancel_requests() const;  // As ObjectStore::cancel_requests.
   std::uint64_t get_read_count() const { return read_count_; }
   std::uint64_t get_failed_read_count() const { return failed_read_count_; }
 

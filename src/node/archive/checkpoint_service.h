@@ -20,7 +20,7 @@ class CheckpointService {
         interval_(interval) {}
 
   // Low disk space cancels the uploads, because a checkpoint keeps files that compactions have replaced.
-  void handle_tick(bool is_space_low);
+  void handle_tick(bool is_space_low, const LsnRanges& unrepairable_log);
 
  private:
   ArchiveService& archive_;

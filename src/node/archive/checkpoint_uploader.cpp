@@ -37,6 +37,11 @@ void CheckpointUploader::set_branch(const std::optional<archive::BranchId>& bran
   });
 }
 
+void CheckpointUploader::set_unrepairable_log(const LsnRanges& ranges) {
+  const std::lock_guard lock(mutex_);
+  unrepairable_log_ = ranges;
+}
+
 void CheckpointUploader::run_uploads(const std::stop_token& stop_token, const archive::BranchId& branch) {
   std::optional<archive::CheckpointName> newest;
   for (Duration delay = kPollInterval; sleep_unless_stopped(delay, stop_token);) {
@@ -70,8 +75,11 @@ Result<> CheckpointUploader::upload_if_due(const std::stop_token& stop_token,
   if (origin_.get_applied_state().position.lsn <= gap_end_lsn || !origin_.get_store_corruption().empty())
     return {};
 
-  const auto name = archive::upload_checkpoint(*store_, disk_, origin_,
-                                               {branch, get_unix_time_ms(), unarchived_ranges, stop_token});
+  std::unique_lock lock(mutex_);
+  const archive::CheckpointUpload upload{branch, get_unix_time_ms(), unarchived_ranges, unrepairable_log_,
+                                         stop_token};
+  lock.unlock();
+  const auto name = archive::upload_checkpoint(*store_, disk_, origin_, upload);
   SITELOG_RETURN_IF_ERROR(name);
   spdlog::info("uploaded the checkpoint at lsn={} to {}", name->lsn, store_->get_url());
   newest = *name;

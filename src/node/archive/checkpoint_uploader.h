@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "archive/format/checkpoint.h"
@@ -19,6 +20,8 @@ class CheckpointUploader {
   // Never blocks. `branch` is set while this node uploads that branch to the location. A change cancels an
   // upload in progress.
   void set_branch(const std::optional<archive::BranchId>& branch);
+  // The frames that this node has failed to repair. The next checkpoint carries them as they are.
+  void set_unrepairable_log(const LsnRanges& ranges);
   // Of the newest checkpoint that this node has found or uploaded, or 0.
   std::int64_t get_checkpoint_time_ms() const { return checkpoint_time_ms_; }
 
@@ -35,6 +38,8 @@ class CheckpointUploader {
   std::atomic<std::int64_t> checkpoint_time_ms_ = 0;
   std::optional<archive::BranchId> branch_;  // Of the thread.
   std::atomic<bool> is_running_ = false;
+  std::mutex mutex_;  // Guards the next member.
+  LsnRanges unrepairable_log_;
   std::jthread thread_;
 };
 

@@ -18,6 +18,7 @@
 #include "tools/backup/backup_set.h"
 #include "tools/backup/backup_source.h"
 #include "tools/backup/backup_staging.h"
+#include "tools/backup/damaged_log.h"
 #include "tools/backup/mirror.h"
 #include "tools/backup/mirror_history.h"
 
@@ -59,10 +60,14 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
   }
 }
 
-Lsn find_log_start_lsn(const std::filesystem::path& log_path, Lsn end_lsn) {
+// No replay passes a damaged frame.
+Lsn find_log_start_lsn(const std::filesystem::path& mirror_path, Lsn end_lsn) {
   env::FileSystem& file_system = env::get_posix_file_system();
-  const auto names = get_or_throw(log::list_segment_names(file_system, log_path));
-  return names.empty() ? end_lsn : log::SegmentSet(file_system, log_path, names, 1).get_start_lsn();
+  const auto names = get_or_throw(log::list_segment_names(file_system, mirror_path / "log"));
+  if (names.empty()) return end_lsn;
+  const LsnRanges damaged_log = list_damaged_log(mirror_path);
+  return std::max(log::SegmentSet(file_system, mirror_path / "log", names, 1).get_start_lsn(),
+                  damaged_log.empty() ? Lsn{} : damaged_log.back().end);
 }
 
 // Any member's record will do, so the source need not outlive the copy.
@@ -91,7 +96,7 @@ BackupManifest make_manifest(const ClusterClient& client, const SourcePlan& plan
   manifest.set_source(copy.source.name());
   manifest.set_epoch(get_number(copy.position.epoch));
   manifest.set_lsn(copy.position.lsn.get_offset());
-  manifest.set_log_start_lsn(find_log_start_lsn(mirror_path / "log", copy.position.lsn).get_offset());
+  manifest.set_log_start_lsn(find_log_start_lsn(mirror_path, copy.position.lsn).get_offset());
   return manifest;
 }
 
@@ -184,7 +189,8 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
         {.directory = mirror_path,
          .history_id = node::make_history_id(plan.record),
          .min_lsn = plan.min_lsn,
-         .is_for_backup = true},
+         .is_for_backup = true,
+         .allows_damaged_log = options.allows_damaged_log},
         plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
     transferred_bytes += copy.transferred_bytes;
     BackupManifest manifest = make_manifest(client, plan, copy, mirror_path);
@@ -193,6 +199,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
     if (staged) {
       const Backup backup = publish_backup(staging_path, std::move(manifest));
       Report report = make_report(backup, backups, transferred_bytes);
+      add_damaged_log(list_damaged_log(backup.path), report);
       repair_backups(damaged_files, backup, report);
       if (plan.has_confirmed_epoch) announce_backup(client, backup.manifest);
       return report;

@@ -19,6 +19,9 @@ struct BackupOptions {
   // confirmed writes. Turn it on to save what is left during an outage. See
   // journal/decisions/complete-copies.md.
   bool allows_stale = false;
+  // Copies the frames that no member can repair as they are. Off, because an earlier backup may have the last
+  // intact copy. Turn it on once those frames are given up. See journal/decisions/lost-payloads.md.
+  bool allows_damaged_log = false;
 };
 
 // Adds a backup with every write that was confirmed before the call, and repairs earlier ones from it.

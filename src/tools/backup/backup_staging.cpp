@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "archive/format/read_ahead.h"
 #include "copy/copy_check.h"
 #include "tools/backup/file_inspection.h"
 
@@ -41,9 +42,15 @@ Result<> stage_files(const path& mirror_path, const path& staging_path, const Ba
   std::filesystem::remove_all(staging_path);
   for (const char* directory_name : kBackupSubdirectories) {
     get_or_throw(env::get_posix_file_system().create_directory(staging_path / directory_name));
-    for (const auto& entry : std::filesystem::directory_iterator(mirror_path / directory_name)) {
+    const std::vector<std::filesystem::directory_entry> entries(
+        std::filesystem::directory_iterator(mirror_path / directory_name), {});
+    archive::ReadAhead<Result<std::uint64_t>> checksums(
+        entries, [&](const std::filesystem::directory_entry& entry) {
+          return find_checksum(directory_name / entry.path().filename());
+        });
+    for (const std::filesystem::directory_entry& entry : entries) {
       const path name = directory_name / entry.path().filename();
-      const Result<std::uint64_t> checksum = find_checksum(name);
+      const Result<std::uint64_t> checksum = checksums.take_next().value();
       if (!checksum) {
         status = wrap_error(checksum.error(), "{} is damaged", entry.path().string());
         std::filesystem::remove(entry.path());

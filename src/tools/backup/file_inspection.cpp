@@ -4,6 +4,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include "copy/damaged_frames.h"
 #include "copy/file_verifier.h"
 #include "log/segment_file.h"
 #include "store/rocksdb/file_verification.h"
@@ -27,6 +28,14 @@ Result<> check_segment_end(const replication::FileVerifier& verifier, const std:
   if (!end_lsn || end_lsn == verifier.get_verified_lsn()) return {};
   return make_error(ErrorCode::kCorruption, "the segment ends at lsn={}, expected lsn={}",
                     verifier.get_verified_lsn(), *end_lsn);
+}
+
+// Whether `path` is a segment whose frames were already damaged when they were copied.
+bool is_listed_as_damaged(const std::filesystem::path& path) {
+  const auto name = log::parse_segment_name(path.filename().native());
+  const Result<LsnRanges> ranges = replication::list_damaged_frames(
+      env::get_posix_file_system(), path.parent_path().parent_path() / "store");
+  return name && name->end_lsn && ranges && contains_range(*ranges, {name->start_lsn, *name->end_lsn});
 }
 
 Result<> evict_cached_pages(const std::filesystem::path& path) {
@@ -99,6 +108,7 @@ FileInspection scan_file(const std::filesystem::path& path,
   if (target) target->sync();
   inspection.checksum = checksum;
   if (inspection.status && verifier.is_segment()) inspection.status = check_segment_end(verifier, path);
+  if (!inspection.status && is_listed_as_damaged(path)) return {.checksum = checksum};
   return inspection;
 }
 

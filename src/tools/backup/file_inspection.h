@@ -35,7 +35,8 @@ struct FileInspection {
 };
 
 // Computes the checksum of `path`, and verifies a segment's frames in the same pass. If `target_path` is set,
-// durably copies the file there, and throws if that cannot be written.
+// durably copies the file there, and throws if that cannot be written. A segment that the sibling `store/`
+// lists as damaged has only a checksum.
 FileInspection scan_file(const std::filesystem::path& path,
                          const std::optional<std::filesystem::path>& target_path = std::nullopt);
 

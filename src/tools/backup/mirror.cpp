@@ -105,9 +105,12 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
     if (!failure) return;
     if (failure->source.empty() || copy_sources.peers.size() == 1) {
       error = fmt::format(
-          "cannot copy {}: {}. Run the command again to resume",
+          "cannot copy {}: {}. Run the command again to resume{}",
           failure->source.empty() ? "to " + options.directory.string() : "from " + failure->source,
-          failure->reason);
+          failure->reason,
+          failure->is_log_damaged && !options.allows_damaged_log
+              ? ", with --allow-damaged-log if no intact copy of that log is left"
+              : "");
       return;
     }
     spdlog::warn("cannot copy from {}: {}", failure->source, failure->reason);

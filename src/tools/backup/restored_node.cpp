@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/system.h"
+#include "base/text.h"
 #include "config/settings.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/feature_level.h"
@@ -16,6 +17,7 @@
 #include "store/payload_verifier.h"
 #include "tools/backup/backup_set.h"
 #include "tools/backup/damaged_file_error.h"
+#include "tools/backup/damaged_log.h"
 #include "tools/backup/restored_configuration.h"
 
 namespace sitelog::admin {
@@ -79,25 +81,35 @@ consensus::ClusterRecord make_restored_record(const config::Config& config, cons
   return record;
 }
 
-store::StateDigest verify_state(const store::Database& database) {
+struct RestoredState {
+  store::StateDigest digest;
+  LsnRanges damaged_log;
+  std::vector<std::string> lost_payload_ids;  // The other payloads in `damaged_log` are intact.
+};
+
+RestoredState verify_state(const store::Database& database, const LsnRanges& damaged_log) {
   ledger::LedgerCheck ledger_check;
-  store::PayloadVerifier payloads(database, database.get_visible_lsn());
-  store::StateDigest digest =
-      get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
-        ledger_check.add_row(row);
-        payloads.add_reference(row.version.payload);
-        return true;
-      }));
+  store::PayloadVerifier payloads(database, database.get_visible_lsn(), damaged_log);
+  RestoredState state{.damaged_log = damaged_log};
+  state.digest = get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
+    ledger_check.add_row(row);
+    const store::PayloadReference& payload = row.version.payload;
+    payloads.add_reference(payload);
+    if (overlaps_range(damaged_log, {payload.address, payload.address + 1}) &&
+        !database.read_payload(payload))
+      state.lost_payload_ids.push_back(make_printable(row.key.name));
+    return true;
+  }));
   if (const Result<> checked = ledger_check.check_invariants(); !checked)
     throw std::runtime_error("the restored ledger is inconsistent: " + checked.error().message);
   const Result<> verified =
       payloads.verify_payloads({}).and_then([&](std::uint64_t) { return payloads.verify_logged_payloads(); });
   if (!verified) throw std::runtime_error("the restored data is damaged: " + verified.error().message);
-  return digest;
+  return state;
 }
 
-store::StateDigest restore_data(const config::StorageConfig& config, const RestoreSource& source,
-                                const path& data_directory) {
+RestoredState restore_data(const config::StorageConfig& config, const RestoreSource& source,
+                           const path& data_directory) {
   const std::optional<RestoreBase> base = source.copy_base(data_directory);
   if (base) get_or_throw(log::mark_as_copy(env::get_posix_file_system(), data_directory / "log"));
   const auto store =
@@ -119,7 +131,7 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
 
   store::Database database(options.database, *store, *log);
   replay_log(source.read_frames, source.position, *log, *store, database);
-  return verify_state(database);
+  return verify_state(database, list_damaged_log(data_directory));
 }
 
 }  // namespace
@@ -137,9 +149,9 @@ Report create_restored_node(const config::Config& file_config, const RestoreTarg
 
   const node::DirectoryLock lock(data_directory);
   const std::set<path> volumes = check_empty(data_directory);
-  store::StateDigest digest;
+  RestoredState restored;
   try {
-    digest = restore_data(config.storage, source, data_directory);
+    restored = restore_data(config.storage, source, data_directory);
     // The state file comes last: without it, a node discards the log and the store of an interrupted restore.
     node::write_identity(data_directory / "identity");
     get_or_throw(node::write_state_file(env::get_posix_file_system(), data_directory, state));
@@ -149,17 +161,24 @@ Report create_restored_node(const config::Config& file_config, const RestoreTarg
   }
 
   const std::string cluster_id = fmt::format("{:016x}", state.record().cluster_id());
-  return {{{"position", format_position(position)},
-           {"state_digest", digest.hash},
-           {"key_count", digest.row_count},
-           {"cluster_id", cluster_id},
-           {"payload_retention", config::list_settings(config).at(std::string(config::kPayloadRetentionKey))},
-           {"data_directory", data_directory}},
-          fmt::format(
-              "Restored position {} to {}: {} keys, state digest {}.\n"
-              "It belongs to the new cluster {}. Start etcd, the monitors and every node, the others with "
-              "empty data directories, and run `sitelog store rebuild`.\n",
-              format_position(position), data_directory.string(), digest.row_count, digest.hash, cluster_id)};
+  const store::StateDigest& digest = restored.digest;
+  Report report{
+      {{"position", format_position(position)},
+       {"state_digest", digest.hash},
+       {"key_count", digest.row_count},
+       {"cluster_id", cluster_id},
+       {"payload_retention", config::list_settings(config).at(std::string(config::kPayloadRetentionKey))},
+       {"lost_payload_ids", restored.lost_payload_ids},
+       {"data_directory", data_directory}},
+      fmt::format(
+          "Restored position {} to {}: {} keys, state digest {}.\n"
+          "It belongs to the new cluster {}. Start etcd, the monitors and every node, the others with "
+          "empty data directories, and run `sitelog store rebuild`.\n",
+          format_position(position), data_directory.string(), digest.row_count, digest.hash, cluster_id)};
+  add_damaged_log(restored.damaged_log, report);
+  for (const std::string& id : restored.lost_payload_ids)
+    report.text += fmt::format("WARNING: the payload of {} is lost.\n", id);
+  return report;
 }
 
 }  // namespace sitelog::admin

@@ -28,6 +28,8 @@ void add_backup_command(CLI::App& application) {
                    "Do not read the files of earlier backups to find damage");
   command.add_flag("--allow-stale", options->allows_stale,
                    "Back up what the source has, even if that may lack confirmed writes");
+  command.add_flag("--allow-damaged-log", options->allows_damaged_log,
+                   "Copy the frames that are damaged on every member as they are");
   const auto set_rate = [options](const std::string& text) {
     const Result<std::uint64_t> rate = parse_byte_count(text);
     if (!rate) throw CLI::ValidationError("--rate", rate.error().message);

@@ -45,13 +45,17 @@ void add_status_command(CLI::App& application) {
 
 void add_verify_command(CLI::App& application) {
   const auto timeout = std::make_shared<std::string>("10m");
-  add_cluster_report_command(
+  const auto allows_damaged_log = std::make_shared<bool>();
+  CLI::App& command = add_cluster_report_command(
       application, "verify", "Compare all replicas at one position and check that money is conserved",
-      [timeout](const ClusterClient& client, const ClusterState& state) {
+      [timeout, allows_damaged_log](const ClusterClient& client, const ClusterState& state) {
         return admin::compare_digests(admin::fetch_digests(client, state.view.record().configuration(),
-                                                           parse_duration(*timeout).value()));
-      })
-      .add_option("--timeout", *timeout, "Time that a node may take to read all its data")
+                                                           parse_duration(*timeout).value(),
+                                                           *allows_damaged_log));
+      });
+  command.add_flag("--allow-damaged-log", *allows_damaged_log,
+                   "Omit the frames that are damaged on every member");
+  command.add_option("--timeout", *timeout, "Time that a node may take to read all its data")
       ->type_name("DURATION")
       ->check([](const std::string& text) {
         const Result<Duration> duration = parse_duration(text);

@@ -2,16 +2,17 @@
 
 import base64
 import datetime
+import os
 
 from ..storage.test_archive import get_archive_status
 from ..support.cluster import NODES, run_sitelog
 from ..support.damage import flush_stores
-from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
-from ..support.storage import damage_payload, get_lsn, run_on_primary, write_transfers
+from ..support.resp import get_error_code
+from ..support.storage import assert_payloads, damage_payload, get_lsn, run_on_primary, write_transfers
 from .test_archive_restore import (ARCHIVE_TIMEOUT, SETTINGS, get_time, list_checkpoint_lsns, list_objects,
                                    list_transfers, make_archive_options, restore_data, wait_until_archived)
-from .test_backup import destroy_cluster
+from .test_backup import destroy_cluster, start_restored_cluster
 
 
 def get_end_lsn(cluster, site):
@@ -66,6 +67,25 @@ def test_checkpoint_from_the_fill_of_a_location_needs_no_old_log(make_cluster):
     assert report["position"] == position.decode()
 
 
+def wait_for_verification(cluster):
+    """A node omits a damaged frame only once its repair has failed."""
+    def get_successful_report():
+        report = cluster.run_json_command("verify", "--allow-damaged-log", check=False)
+        return report["ok"] and report
+
+    report = wait_until(get_successful_report, "the replicas are equal", ARCHIVE_TIMEOUT, interval=0.5)
+    assert all(node["damaged_log_bytes"] > 0 for node in report["nodes"])
+
+
+def assert_lost_payload(cluster, positions, lost_id):
+    """Every other payload is readable, also those in the same frame. The lost one gets an error."""
+    intact_positions = {name: position for name, position in positions.items() if name != lost_id}
+    for name in ("main1", "dr2"):
+        assert_payloads(cluster.open_connection(name), intact_positions)
+    reply = cluster.connect_primary().run_command("TRANSFER.GET", lost_id)
+    assert get_error_code(reply) == "TRYAGAIN" and "checksum mismatch" in reply.message, reply
+
+
 def test_checkpoint_follows_a_skipped_frame(make_cluster):
     cluster = make_cluster("--archive", settings=SETTINGS)
     (cluster.directory / "archive").rename(cluster.directory / "unmounted")
@@ -78,14 +98,37 @@ def test_checkpoint_follows_a_skipped_frame(make_cluster):
     cluster.run_cluster_command("up")
     wait_until(lambda: cluster.run_admin_command("archive", "skip", check=False).returncode == 0,
                "the damaged frame is skipped", ARCHIVE_TIMEOUT)
+    wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] > get_lsn(positions["gap-127"]),
+               "a checkpoint follows the gap", ARCHIVE_TIMEOUT)
+    positions |= write_transfers(cluster.open_connection("gateway"), "new", mebibytes=1)
+    wait_until_archived(cluster, positions["new-31"])
+    assert cluster.run_json_command("archive", "verify")["problems"] == []
 
-    def has_checkpoint():
-        return list_checkpoint_lsns(cluster, "dr")[-1] > get_lsn(positions["gap-127"])
+    assert cluster.run_admin_command("verify", check=False).returncode == 1
+    wait_for_verification(cluster)
+    backup_directory = cluster.directory / "damaged-backups"
+    backup_command = ("backup", "--to", backup_directory, "--node", "dr1")
+    assert "--allow-damaged-log" in cluster.run_admin_command(*backup_command, check=False).stderr
+    for _ in range(2):  # The second one verifies the first.
+        backup = cluster.run_json_command(*backup_command, "--allow-damaged-log")
+        [damage] = backup["damaged_log"]
+        assert damage["begin_lsn"] < get_lsn(positions["gap-40"]) <= damage["end_lsn"]
+    destroy_cluster(cluster)
 
-    def has_failed_upload():
-        return any("cannot upload a checkpoint" in line and "no valid frame" in line
-                   for name in NODES for line in cluster.read_log(name).splitlines())
+    for options in (["--from", backup_directory], make_archive_options(cluster, ["dr"])):
+        report = restore_data(cluster, *options)
+        assert (report["damaged_log"], report["lost_payload_ids"]) == ([damage], ["gap-40"])
+    start_restored_cluster(cluster)
+    assert_lost_payload(cluster, positions, "gap-40")
+    wait_for_verification(cluster)
 
-    wait_until(lambda: has_checkpoint() or has_failed_upload(), "an upload has ended", ARCHIVE_TIMEOUT)
-    with expect_known_bug("skipped-frame-blocks-checkpoints"):
-        assert not has_failed_upload()
+
+def test_node_stops_although_a_directory_does_not_respond(make_cluster):
+    cluster = make_cluster("--archive", "--sites", "main=2,dr=1")
+    # Opening a FIFO without a writer blocks, and a node reads the id of each location when it starts.
+    os.mkfifo(cluster.directory / "fifo")
+    (cluster.directory / "fifo").rename(cluster.directory / "archive/dr/archive-id")
+    cluster.kill_processes("main2")
+    cluster.start_processes("main2")
+    cluster.wait_until_healthy()
+    assert "SIGKILL" not in cluster.run_cluster_command("terminate", "main2").stderr

@@ -26,7 +26,7 @@ class Replica {
   Result<NodeResponse> hold_state(std::uint64_t hold_id = 1) {
     HoldStateRequest request;
     request.set_hold_id(hold_id);
-    return wait_for_response([&](const Responder& respond) { worker_.hold_state(request, respond); });
+    return wait_for_response([&](const Responder& respond) { worker_.hold_state(request, {}, respond); });
   }
 
   Result<GetDigestResponse> fetch_digest(Lsn lsn, std::uint64_t hold_id = 1) {

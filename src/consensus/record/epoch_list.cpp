@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <utility>
 
 namespace sitelog::consensus {
 namespace {
@@ -41,6 +42,20 @@ void extend_archive(EpochArchive& archive, EpochView previous, std::span<const E
 
 }  // namespace
 
+Result<> check_epoch_archive(const EpochArchive& archive) {
+  const int epoch_count = archive.epoch_deltas_size();
+  const auto is_valid_index = [&](std::uint32_t index) {
+    return std::cmp_less(index, archive.shared_fields_size());
+  };
+  if (archive.shared_field_indexes_size() == epoch_count && archive.start_lsn_deltas_size() == epoch_count &&
+      archive.unix_time_deltas_s_size() == epoch_count &&
+      std::ranges::all_of(archive.shared_field_indexes(), is_valid_index)) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption, "the cluster record's {} archived epochs are malformed",
+                    epoch_count);
+}
+
 std::vector<EpochView> list_epochs(const ClusterRecord& record) {
   const EpochArchive& archive = record.archive();
   std::vector<EpochView> epochs;
@@ -56,7 +71,9 @@ std::vector<EpochView> list_epochs(const ClusterRecord& record) {
   for (int index = 0; index < archive.epoch_deltas_size(); ++index) {
     view.epoch = Epoch{get_number(view.epoch) + archive.epoch_deltas(index)};
     view.start_lsn = view.start_lsn + static_cast<std::uint64_t>(archive.start_lsn_deltas().at(index));
-    view.unix_time_ms += archive.unix_time_deltas_s().at(index) * kMillisecondsPerSecond;
+    // Unsigned, because no decision reads the time, and so any value is valid.
+    const auto time_delta_s = static_cast<std::uint64_t>(archive.unix_time_deltas_s().at(index));
+    view.unix_time_ms = static_cast<std::int64_t>(view.unix_time_ms + time_delta_s * kMillisecondsPerSecond);
     add_epoch(archive.shared_fields().at(static_cast<int>(archive.shared_field_indexes().at(index))));
   }
   for (const EpochEntry& entry : record.history()) {

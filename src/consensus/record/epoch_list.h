@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "base/types.h"
 #include "consensus/record.pb.h"
 
@@ -27,7 +28,10 @@ struct EpochView {
   std::string_view cause;
 };
 
-// Oldest first.
+// Fails unless each archived epoch has an element in every list, and existing shared fields.
+Result<> check_epoch_archive(const EpochArchive& archive);
+
+// Oldest first. Requires check_epoch_archive.
 std::vector<EpochView> list_epochs(const ClusterRecord& record);
 
 // Archives the oldest entries until the rest fit in `max_recent_bytes`. The last entry always stays.

@@ -83,11 +83,13 @@ void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) 
 Result<> upgrade_record(ClusterRecord& record) {
   // The data of a lower level than this release's stays readable.
   if (get_feature_level(record) > get_release().max_level) return check_record_level(record);
-  if (record.version() == 0 || record.format_version() == kRecordFormatVersion) return {};
-  if (record.format_version() != 1) {
+  const bool is_current = record.version() == 0 || record.format_version() == kRecordFormatVersion;
+  if (!is_current && record.format_version() != 1) {
     return make_error(ErrorCode::kUnsupportedVersion, "the cluster record has format version {}; expected {}",
                       record.format_version(), kRecordFormatVersion);
   }
+  SITELOG_RETURN_IF_ERROR(check_epoch_archive(record.archive()));
+  if (is_current) return {};
   const Result<Membership> membership = Membership::parse(record.configuration());
   SITELOG_RETURN_IF_ERROR(membership);
   record.set_format_version(kRecordFormatVersion);

@@ -131,6 +131,17 @@ TEST_F(RebuiltHistoryTest, SurvivorIsUnprovenUnlessTheNewestViewListsItsToken) {
   EXPECT_THAT(rebuild(kNowMs).unproven_nodes, IsEmpty());
 }
 
+TEST_F(RebuiltHistoryTest, UpgradeRefusesMalformedArchivedEpochs) {
+  ClusterRecord record = activate_epoch(record_, 500);
+  archive_epochs(record, 0);
+  get_or_throw(upgrade_record(record));
+  ClusterRecord short_record = record;
+  short_record.mutable_archive()->clear_start_lsn_deltas();
+  EXPECT_FALSE(upgrade_record(short_record));
+  record.mutable_archive()->set_shared_field_indexes(0, record.archive().shared_fields_size());
+  EXPECT_FALSE(upgrade_record(record));
+}
+
 TEST_F(RebuiltHistoryTest, UpgradeKeepsTheVersionAndListsNoToken) {
   record_.set_format_version(1);
   get_or_throw(upgrade_record(record_));

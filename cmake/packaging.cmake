@@ -4,6 +4,12 @@ include(GNUInstallDirs)
 install(TARGETS sitelog)
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 install(DIRECTORY docs examples journal TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+# The manual links to these.
+install(DIRECTORY tests/integration/stock_clients DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/integration
+        FILES_MATCHING REGEX "[Ll]oad\\.[a-z]+$" PATTERN __pycache__ EXCLUDE)
+foreach(suite blackbox fuzz)
+  install(FILES tests/${suite}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/${suite})
+endforeach()
 
 # systemd finds `sitelog` in /usr/local/bin or /usr/bin, so the units do not depend on the prefix.
 install(FILES packaging/sitelog-node@.service packaging/sitelog-monitor@.service packaging/sitelog-gateway.service

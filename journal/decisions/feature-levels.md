@@ -70,6 +70,6 @@ These runs do not separate the cost of an upgrade from that of the steal: with u
 - The archive's reader fell back to an older cluster record on any error, so an old binary would have skipped the record with the new level. It now stops at an unsupported version.
 - The first `sitelog_next` never wrote its new record type. It recognized its key by address, and a transaction copies keys. Every upgrade test passed. Only the assertion that the record's bytes are in a standby's log showed it.
 
-## Not done
+## Golden bytes
 
-Golden-byte tests of each format and message wait until the formats of 0.4.0 have settled. Until then, nothing but review notices a format that changes without a level.
+[Golden-byte tests](golden-bytes.md) notice a format that changes without a level.

@@ -8,7 +8,7 @@ if(SITELOG_LIBFUZZER)
 else()
   add_library(fuzz_driver OBJECT seeded_driver.cpp)
 endif()
-target_link_libraries(fuzz_driver PUBLIC test_support sitelog_archive)
+target_link_libraries(fuzz_driver PUBLIC test_support sitelog_backup sitelog_gateway)
 
 add_custom_target(fuzzers)
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)

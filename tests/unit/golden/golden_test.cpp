@@ -15,7 +15,7 @@ namespace {
 using std::filesystem::path;
 
 // The XXH3 of the file of each released level. A release adds an entry, and nothing changes one.
-const std::map<FeatureLevel, std::uint64_t> kReleasedChecksums{};
+const std::map<FeatureLevel, std::uint64_t> kReleasedChecksums{{FeatureLevel::kInitial, 0x35882ff6a9871fea}};
 
 const path kDirectory = path(SITELOG_SOURCE_DIRECTORY) / "tests/unit/golden";
 

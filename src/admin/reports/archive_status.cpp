@@ -94,10 +94,11 @@ std::string format_archive_table(const Json& archives) {
   const auto format_text = [](const Json& text) { return text.is_null() ? "-" : text.get<std::string>(); };
   for (const Json& entry : archives) {
     const Json& checkpoint_time_ms = entry.at("checkpoint_time_ms");
+    const char* const absent_checkpoint = entry.at("error") == "" ? "none" : "unknown";
     rows.push_back({entry.at("site"), format_text(entry.at("uploader")), entry.at("end_lsn").dump(),
                     fmt::format("{}, {}", format_lag(entry.at("lag_ms")),
                                 format_rounded_byte_count(entry.at("lag_bytes"))),
-                    checkpoint_time_ms.is_null() ? "none" : format_unix_time(checkpoint_time_ms),
+                    checkpoint_time_ms.is_null() ? absent_checkpoint : format_unix_time(checkpoint_time_ms),
                     format_text(entry.at("url"))});
   }
   return format_table(rows);

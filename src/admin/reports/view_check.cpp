@@ -170,6 +170,8 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
     view.set_next_command(
         "start the missing standbys; if they are destroyed: sitelog member add NODE, or sitelog rule set "
         "RULE");
+    if (!is_etcd_usable(view))
+      view.mutable_next_command()->append("; both need etcd, so first restore its majority");
   }
 }
 

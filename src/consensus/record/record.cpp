@@ -233,15 +233,17 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
   SITELOG_RETURN_IF_ERROR(check_record_level(newest->record));
   RebuiltRecords records{newest->record, {}};
   ClusterRecord& record = records.record;
+  std::vector<std::string> silent_names;
   for (const Member& member : record.configuration().members()) {
     if (std::ranges::count(nodes, member.name(), &NodeState::name) == 0 &&
-        !destroyed_nodes.contains(member.name())) {
-      return make_error(
-          "member {0} did not answer; start it, or state that it is destroyed with --destroyed {0}, which "
-          "can "
-          "lose confirmed writes; --dry-run describes the risk",
-          member.name());
-    }
+        !destroyed_nodes.contains(member.name()))
+      silent_names.push_back(member.name());
+  }
+  if (!silent_names.empty()) {
+    return make_error(
+        "{0} did not answer; start each, or state that it is destroyed, which can lose confirmed writes: "
+        "--destroyed {0} with --dry-run describes the risk",
+        fmt::join(silent_names, ","));
   }
   for (const NodeState& node : nodes) {
     if (destroyed_nodes.contains(node.name))

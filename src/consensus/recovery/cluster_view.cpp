@@ -59,7 +59,7 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   const ClusterRecord& record = context.record;
   if (record.epoch() == 0) {
     view.set_reason("waiting for enough nodes to choose the first primary");
-    view.set_next_command("sitelog node --name NODE");
+    view.set_next_command("start any node that is not running, and run sitelog status --watch");
     return;
   }
   const std::string state = record.fence_epoch() > record.epoch()

@@ -467,6 +467,17 @@ TEST_F(ReportTest, LastResortNeedsAViewThatThisHostConfirms) {
   EXPECT_EQ(get_record_advice(make_error("timeout")), "sitelog doctor");
 }
 
+TEST_F(ReportTest, AdviceToWeakenTheRuleNamesAnUnusableEtcd) {
+  for (const bool is_etcd_reachable : {true, false}) {
+    consensus::ClusterView view = make_state().view;
+    view.set_last_resort(consensus::LAST_RESORT_WEAKEN_RULE);
+    view.add_monitors()->mutable_status()->set_is_etcd_reachable(is_etcd_reachable);
+    check_view(
+        nodes, [] { return Result<consensus::EtcdSnapshot>(); }, view);
+    EXPECT_EQ(view.next_command().find("etcd") == std::string::npos, is_etcd_reachable);
+  }
+}
+
 TEST_F(ReportTest, NodesOfTwoHistoriesGetALogConflictInsteadOfARebuild) {
   const consensus::ClusterRecord common_record = record;
   add_epoch();

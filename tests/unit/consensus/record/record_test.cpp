@@ -102,6 +102,12 @@ TEST_F(RebuiltHistoryTest, RecordsTheMembersWithoutData) {
   EXPECT_THAT(rebuild(kNowMs).record.rebuilds(0).missing_nodes(), ElementsAre("dr1"));
 }
 
+TEST_F(RebuiltHistoryTest, RefusalNamesEverySilentMember) {
+  nodes_.resize(1);
+  EXPECT_THAT(rebuild_records(nodes_, {}, {}, /*claim_id=*/1, kNowMs).error().message,
+              testing::HasSubstr("--destroyed main2,dr1 "));
+}
+
 TEST_F(RebuiltHistoryTest, FallbackViewListsOnlyTheSurvivorsWithoutAKnownLoss) {
   nodes_[1].status.mutable_loss()->set_cause(DataLoss::COPIED_DIRECTORY);
   nodes_.erase(nodes_.begin());

@@ -18,6 +18,9 @@ constexpr Duration kMaxPacedDuration = std::chrono::seconds(10);
 constexpr double kMaxPacedFillFraction = 0.5;
 // RocksDB holds two more copies of a generation that it writes to blob files.
 constexpr std::uint64_t kBlobMemoryFactor = 2;
+// Like Limits, for both generations. Large values can arrive faster than a flush writes them, and writes then
+// wait for one whole checkpoint. See journal/decisions/large-values.md.
+constexpr std::uint64_t kMaxBlobValueBytes = 96 * kMiB;
 
 // From 0.4 to 0.5. Replicas apply the same log, and would otherwise all write at the same moment.
 double draw_limit_fraction() { return 0.5 - static_cast<double>(make_random_id() % 1000) / 10000; }
@@ -42,6 +45,7 @@ Result<> CheckpointBuffer::add_batch(const StorageBatch& batch) {
   generations.open.add_batch(batch);
   ++added_batch_count_;
   set_generations(std::move(generations));
+  if (generations_->sealed && get_fill_fraction() >= 1) callbacks_.on_generation_queued(generations_->open);
   return {};
 }
 
@@ -112,8 +116,9 @@ double CheckpointBuffer::get_fill_fraction() const {
   };
   const std::uint64_t memory_bytes =
       open.get_memory_bytes() * (open.needs_blob_files() ? kBlobMemoryFactor : 1);
-  return std::max(divide(memory_bytes, limits_.memory_bytes),
-                  divide(open.get_log_bytes(), limits_.log_bytes)) /
+  return std::max({divide(memory_bytes, limits_.memory_bytes),
+                   divide(open.get_log_bytes(), limits_.log_bytes),
+                   divide(open.get_added_blob_value_bytes(), kMaxBlobValueBytes)}) /
          limit_fraction_;
 }
 

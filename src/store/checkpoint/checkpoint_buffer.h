@@ -30,6 +30,8 @@ class CheckpointBuffer {
     std::function<Result<>(const Generation& generation, const PacingFunction& pace)> write_checkpoint;
     // Gets the size of both generations. The calls do not overlap.
     std::function<void(std::uint64_t byte_count)> on_memory_change = [](std::uint64_t) {};
+    // Gets the next generation if it fills while a checkpoint runs. Must not block.
+    std::function<void(const Generation& generation)> on_generation_queued = [](const Generation&) {};
   };
 
   // The destructor discards the batches that are not durable.

@@ -27,11 +27,15 @@ class Generation {
   // Each row has a payload's key as its name, and the payload as its value.
   const PendingRuns& get_payload_runs() const { return payload_runs_; }
 
+  bool has_same_runs(const Generation& other) const {
+    return row_runs_ == other.row_runs_ && payload_runs_ == other.payload_runs_;
+  }
   bool is_empty() const { return batch_count_ == 0; }
   std::uint64_t get_log_bytes() const { return end_state_.position.lsn - begin_state_.position.lsn; }
   std::uint64_t get_memory_bytes() const;
   // Counts a key once for each batch that has it.
   std::uint64_t get_added_row_count() const { return added_row_count_; }
+  std::uint64_t get_added_blob_value_bytes() const { return added_blob_value_bytes_; }
 
   // Returns whether it has payloads, or consists mostly of large values. Only a flush writes blob files.
   bool needs_blob_files() const;

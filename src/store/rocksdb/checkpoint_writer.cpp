@@ -1,6 +1,7 @@
 #include "store/rocksdb/checkpoint_writer.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include "base/system.h"
 #include "store/checkpoint/run_merger.h"
@@ -34,6 +35,15 @@ rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::string_view key_pr
     on_row(row.get_bytes().size());
   }
   return status;
+}
+
+// The allocator maps a large buffer anew each time, and a fault for each 4 KiB costs more than filling it.
+void request_huge_pages(const std::string& buffer) {
+  constexpr std::size_t kHugePageBytes = 2 * kMiB;
+  void* begin = const_cast<char*>(buffer.data());
+  std::size_t byte_count = buffer.capacity();
+  if (std::align(kHugePageBytes, kHugePageBytes, begin, byte_count) != nullptr)
+    madvise(begin, align_down(byte_count, kHugePageBytes), MADV_HUGEPAGE);
 }
 
 // Returns an empty string if `key` is absent.
@@ -77,19 +87,32 @@ CheckpointWriter::CheckpointWriter(Dependencies dependencies, const CheckpointHe
 
 Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
                                             const CheckpointBuffer::PacingFunction& pace) {
-  // A flush would put a partition in level 0, where every lookup examines every file.
-  const bool should_ingest =
-      generation.get_added_row_count() >= options_.min_ingested_row_count && !generation.needs_blob_files();
-  const std::vector<FileRows> files = merge_rows(
-      generation, should_ingest ? options_.min_ingested_row_count : std::numeric_limits<std::size_t>::max());
-  id_hashes_.clear();
-  for (const PendingRow row : files[kTransferFamilyIndex].rows)
-    id_hashes_.push_back(transfer_filter_.hash_id(row.get_name()));
   // A checkpoint that only copies payloads changes no id, and so has no record in the filter's journal.
   const CheckpointHeader header{generation.get_end_state(), generation.get_log_bytes() == 0
                                                                 ? get_stored_header().checkpoint_id
                                                                 : make_random_id()};
-  return should_ingest ? ingest_rows(files, generation, header, pace) : flush_rows(files, generation, header);
+  return should_ingest(generation) ? ingest_rows(generation, header, pace) : flush_rows(generation, header);
+}
+
+void CheckpointWriter::prepare_checkpoint(const Generation& generation) {
+  if (should_ingest(generation)) return;
+  const std::lock_guard lock(prepared_mutex_);
+  prepared_flushes_.push_back({generation, std::async(std::launch::async, [this, generation] {
+                                 return copy_flush_rows(generation);
+                               })});
+}
+
+bool CheckpointWriter::should_ingest(const Generation& generation) const {
+  return generation.get_added_row_count() >= options_.min_ingested_row_count &&
+         !generation.needs_blob_files();
+}
+
+// Of the transfers outside partitions.
+std::vector<std::uint64_t> CheckpointWriter::hash_ids(std::span<const FileRows> files) const {
+  std::vector<std::uint64_t> hashes;
+  for (const PendingRow row : files[kTransferFamilyIndex].rows)
+    hashes.push_back(transfer_filter_.hash_id(row.get_name()));
+  return hashes;
 }
 
 // Returns the rows of each key space, in their order, and then those of each new partition.
@@ -107,9 +130,9 @@ std::vector<CheckpointWriter::FileRows> CheckpointWriter::merge_rows(
   return files;
 }
 
-Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Generation& generation,
-                                       const CheckpointHeader& header,
+Result<> CheckpointWriter::ingest_rows(const Generation& generation, const CheckpointHeader& header,
                                        const CheckpointBuffer::PacingFunction& pace) {
+  const std::vector<FileRows> files = merge_rows(generation, options_.min_ingested_row_count);
   Ingestion ingestion(database_, options_.directory);
   rocksdb::Status status =
       ingestion.write_file(families_[kStateFamilyIndex], [&](rocksdb::SstFileWriter& writer) {
@@ -132,7 +155,7 @@ Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Ge
     });
   }
   SITELOG_RETURN_IF_ERROR(convert_status(status, "write of a table file"));
-  return commit_checkpoint(header, [&]() -> Result<> {
+  return commit_checkpoint(header, hash_ids(files), [&]() -> Result<> {
     SITELOG_RETURN_IF_ERROR(convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption));
     if (files.back().family_index != kPartitionFamilyIndex) return {};
     std::shared_ptr<const PartitionIndex> partitions =
@@ -143,9 +166,11 @@ Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Ge
   });
 }
 
-Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Generation& generation,
-                                      const CheckpointHeader& header) {
+CheckpointWriter::FlushRows CheckpointWriter::copy_flush_rows(const Generation& generation) const {
+  // A flush would put a partition in level 0, where every lookup examines every file.
+  const std::vector<FileRows> files = merge_rows(generation, std::numeric_limits<std::size_t>::max());
   rocksdb::WriteBatch batch(/*reserved_bytes=*/generation.get_memory_bytes());
+  request_huge_pages(batch.Data());
   for (const FileRows& file : files) {
     rocksdb::ColumnFamilyHandle* const family = families_[file.family_index];
     for (const PendingRow row : file.rows) {
@@ -156,24 +181,41 @@ Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Gen
   }
   for (const PendingRow row : merge_runs(generation.get_payload_runs()))
     batch.Put(families_[kPayloadFamilyIndex], row.get_name(), *row.decode_version().value);
+  return {std::move(batch), hash_ids(files)};
+}
 
+// A repeated attempt finds no prepared rows, or those of the next generation.
+CheckpointWriter::FlushRows CheckpointWriter::take_flush_rows(const Generation& generation) {
+  std::list<PreparedFlush> taken;
+  {
+    const std::lock_guard lock(prepared_mutex_);
+    if (!prepared_flushes_.empty() && prepared_flushes_.front().generation.has_same_runs(generation))
+      taken.splice(taken.end(), prepared_flushes_, prepared_flushes_.begin());
+  }
+  return taken.empty() ? copy_flush_rows(generation) : taken.front().rows.get();
+}
+
+Result<> CheckpointWriter::flush_rows(const Generation& generation, const CheckpointHeader& header) {
+  FlushRows rows = take_flush_rows(generation);
   const StorageState& state = header.state;
   std::uint64_t blob_bytes = 0;
   database_.GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
                            &blob_bytes);
   if (state.payload_expiry_lsn > generation.get_begin_state().payload_expiry_lsn &&
       blob_bytes > kMaxUnreclaimedBlobBytes)
-    add_blob_placeholder(batch, state);
-  return commit_checkpoint(header, [&] { return flush_batch(batch, header); });
+    add_blob_placeholder(rows.batch, state);
+  return commit_checkpoint(header, rows.id_hashes,
+                           [&] { return flush_batch(std::move(rows.batch), header); });
 }
 
 // The stored state decides, so that a flush which RocksDB did not wait for counts as failed.
-Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const CheckpointHeader& header) {
+Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch batch, const CheckpointHeader& header) {
   batch.Put(families_[kStateFamilyIndex], kCheckpointIdKey, view_bytes(header.checkpoint_id));
   batch.Put(families_[kStateFamilyIndex], kStateKey, encode_state(header.state));
   rocksdb::WriteOptions write_options;
   write_options.disableWAL = true;
   SITELOG_RETURN_IF_ERROR(convert_status(database_.Write(write_options, &batch), "write"));
+  batch = rocksdb::WriteBatch();  // Leaves its memory to the next one.
   rocksdb::FlushOptions flush_options;
   flush_options.allow_write_stall = true;
   SITELOG_RETURN_IF_ERROR(
@@ -185,10 +227,12 @@ Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const Checkpo
                     durable_header->state.position.lsn, header.state.position.lsn);
 }
 
-Result<> CheckpointWriter::commit_checkpoint(const CheckpointHeader& header, const CommitFunction& commit) {
+Result<> CheckpointWriter::commit_checkpoint(const CheckpointHeader& header,
+                                             std::span<const std::uint64_t> id_hashes,
+                                             const CommitFunction& commit) {
   const std::lock_guard lock(commit_mutex_);
   if (header.get_filter_position() != get_stored_header().get_filter_position())
-    transfer_filter_.add_ids(id_hashes_, header.get_filter_position());
+    transfer_filter_.add_ids(id_hashes, header.get_filter_position());
   SITELOG_RETURN_IF_ERROR(commit());
   const std::lock_guard state_lock(state_mutex_);
   stored_header_ = header;
@@ -211,7 +255,7 @@ Result<> CheckpointWriter::drop_unreferenced_blob_files() {
   if (!has_unreferenced_blob_files(family)) return {};
   rocksdb::WriteBatch batch;
   add_blob_placeholder(batch, get_stored_header().state);
-  return flush_batch(batch, get_stored_header());
+  return flush_batch(std::move(batch), get_stored_header());
 }
 
 Result<StorageState> CheckpointWriter::create_copy(const std::filesystem::path& directory,

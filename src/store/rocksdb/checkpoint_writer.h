@@ -2,6 +2,8 @@
 
 #include <rocksdb/db.h>
 
+#include <future>
+#include <list>
 #include <span>
 
 #include "store/checkpoint/checkpoint_buffer.h"
@@ -44,6 +46,10 @@ class CheckpointWriter {
   // See CheckpointBuffer::Callbacks. `generation` starts at the stored state.
   Result<> write_checkpoint(const Generation& generation, const CheckpointBuffer::PacingFunction& pace);
 
+  // If the checkpoint of `generation` will be a flush, copies its rows for that on another thread. The copy
+  // then overlaps the previous flush. Does not block.
+  void prepare_checkpoint(const Generation& generation);
+
   // Call it before the first checkpoint. See has_unreferenced_blob_files.
   Result<> drop_unreferenced_blob_files();
 
@@ -63,23 +69,35 @@ class CheckpointWriter {
     std::vector<PendingRow> rows;
     std::string key_prefix;
   };
+  // The rows and payloads of one flush.
+  struct FlushRows {
+    rocksdb::WriteBatch batch;
+    std::vector<std::uint64_t> id_hashes;
+  };
+  struct PreparedFlush {
+    Generation generation;
+    std::future<FlushRows> rows;
+  };
   // Makes the prepared rows durable, atomically.
   using CommitFunction = std::function<Result<>()>;
 
   std::vector<FileRows> merge_rows(const Generation& generation, std::size_t min_partition_row_count) const;
-  Result<> ingest_rows(std::span<const FileRows> files, const Generation& generation,
-                       const CheckpointHeader& header, const CheckpointBuffer::PacingFunction& pace);
-  Result<> flush_rows(std::span<const FileRows> files, const Generation& generation,
-                      const CheckpointHeader& header);
-  Result<> flush_batch(rocksdb::WriteBatch& batch, const CheckpointHeader& header);
-  Result<> commit_checkpoint(const CheckpointHeader& header, const CommitFunction& commit);
+  bool should_ingest(const Generation& generation) const;
+  std::vector<std::uint64_t> hash_ids(std::span<const FileRows> files) const;
+  Result<> ingest_rows(const Generation& generation, const CheckpointHeader& header,
+                       const CheckpointBuffer::PacingFunction& pace);
+  FlushRows copy_flush_rows(const Generation& generation) const;
+  FlushRows take_flush_rows(const Generation& generation);
+  Result<> flush_rows(const Generation& generation, const CheckpointHeader& header);
+  Result<> flush_batch(rocksdb::WriteBatch batch, const CheckpointHeader& header);
+  Result<> commit_checkpoint(const CheckpointHeader& header, std::span<const std::uint64_t> id_hashes,
+                             const CommitFunction& commit);
   void add_blob_placeholder(rocksdb::WriteBatch& batch, const StorageState& state) const;
   CheckpointHeader get_stored_header() const;
 
   rocksdb::DB& database_;
   const std::span<rocksdb::ColumnFamilyHandle* const> families_;
   const RocksDbOptions& options_;
-  std::vector<std::uint64_t> id_hashes_;  // Of the running checkpoint's transfers outside partitions.
 
   std::mutex commit_mutex_;         // Held while the stored rows change.
   mutable std::mutex state_mutex_;  // Guards the next two.
@@ -87,6 +105,10 @@ class CheckpointWriter {
   std::shared_ptr<const PartitionIndex> partitions_;
   FilterFiles filter_files_;
   TransferFilter transfer_filter_;
+
+  std::mutex prepared_mutex_;
+  // At most those of the sealed and the open generation. Its destructor waits for their threads.
+  std::list<PreparedFlush> prepared_flushes_;
 };
 
 }  // namespace sitelog::store

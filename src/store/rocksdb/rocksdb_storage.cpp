@@ -239,7 +239,9 @@ class RocksDbStorage final : public Storage {
                 delete_expired_payloads(generation.get_end_state());
               });
             },
-        .on_memory_change = [this](std::uint64_t byte_count) { charge_pending_bytes(byte_count); }};
+        .on_memory_change = [this](std::uint64_t byte_count) { charge_pending_bytes(byte_count); },
+        .on_generation_queued =
+            [this](const Generation& generation) { writer_->prepare_checkpoint(generation); }};
     buffer_.emplace(
         header->state,
         CheckpointBuffer::Limits{plan_memory(options_.memory_bytes).pending_bytes, options_.max_replay_bytes},

@@ -57,6 +57,47 @@ TEST(CheckpointBufferTest, SlowCheckpointsKeepTheReplayAndTheMemoryWithinTheirLi
   }
 }
 
+// Writes can wait for one whole checkpoint, so its size bounds their stall.
+TEST(CheckpointBufferTest, LargeValuesEndAGenerationLongBeforeTheMemoryLimit) {
+  std::uint64_t max_value_bytes = 0;
+  CheckpointBuffer buffer({}, {8 * kGiB, 8 * kGiB}, {[&](const Generation& generation, const auto&) {
+                            max_value_bytes =
+                                std::max(max_value_bytes, generation.get_added_blob_value_bytes());
+                            return Result<>{};
+                          }});
+  const std::string value(kMiB, 'v');
+  const Row row{{KeySpace::kKeyValue, "k"}, {value}};
+  for (std::uint64_t offset = 1; offset <= 200; ++offset)
+    ASSERT_TRUE(buffer.add_batch({.rows = {&row, 1}, .state = {{Epoch{1}, Lsn{offset}}}}));
+  ASSERT_TRUE(buffer.flush());
+  EXPECT_GE(max_value_bytes, 32 * kMiB);
+  EXPECT_LE(max_value_bytes, 128 * kMiB);
+}
+
+TEST(CheckpointBufferTest, QueuedGenerationIsExactlyTheNextCheckpoint) {
+  std::atomic<bool> is_disk_full = true;
+  std::vector<Generation> queued;
+  std::vector<Generation> written;
+  CheckpointBuffer buffer(
+      {}, {kGiB, 100},
+      {.write_checkpoint = [&](const Generation& generation, const auto&) -> Result<> {
+         if (is_disk_full) return make_error(ErrorCode::kNoSpace, "the disk is full");
+         written.push_back(generation);
+         return {};
+       },
+       .on_generation_queued = [&](const Generation& generation) { queued.push_back(generation); }});
+  ASSERT_TRUE(add_account(buffer, 1));
+  ASSERT_FALSE(buffer.flush());
+  ASSERT_TRUE(add_account(buffer, 2) && add_account(buffer, 60));
+  ASSERT_FALSE(add_account(buffer, 61));
+  is_disk_full = false;
+  ASSERT_TRUE(buffer.flush());
+  ASSERT_EQ(queued.size(), 1);
+  ASSERT_EQ(written.size(), 2);
+  EXPECT_FALSE(queued[0].has_same_runs(written[0]));
+  EXPECT_TRUE(queued[0].has_same_runs(written[1]));
+}
+
 TEST(CheckpointBufferTest, FailedCheckpointKeepsItsRowsAndRefusesBatchesOnlyWhenTheNextIsFull) {
   std::atomic<bool> is_disk_full = true;
   CheckpointBuffer buffer({}, {kGiB, 100}, {[&](const Generation&, const auto&) -> Result<> {

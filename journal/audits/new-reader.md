@@ -65,3 +65,52 @@ None of these affects data. The trial changed no code.
 - The archives were local directories, so neither S3 nor a network file system was used. A lost archive was a missing directory, and not a hung mount.
 - A power loss cut the link and killed the processes, but kept unflushed writes. The hosts shared a clock, and had no added latency, firewall or DNS.
 - The load was 14 transfers. The rehearsal with `bench`, a restore on the old hosts, changed host names and the three-site layout were not tried.
+
+## The second trial
+
+A model-labelled trial by another operator, on the manual with the fixes above. Until the trial ended, it read only `README.md`, `docs/`, `--help`, the files that
+the package installs, and one `install` script from `host-files`. It asked nobody. The binary was a development build of 0.4.0.
+
+**All four tasks ended with the expected data, and no step of the procedures failed. The manual was not enough by itself:** the operator guessed twice, and avoided one wrong step
+only because it had read `archive.md` before it began. One step gave a wrong list when it was tried with another plausible input.
+
+The cluster was `three-sites.toml` on nine simulated hosts, with TLS, three etcd members, three monitors, one gateway, and a directory archive in each data site.
+
+| Task | Result |
+|---|---|
+| Install with `host-files`, `init`, `doctor` | Writes were accepted within 4 s of `init` |
+| Write through the gateway | Two accounts and four transfers committed |
+| Lose `main` and its archive | `dr1` was primary after 5 s. A transfer that was sent at once waited 29 s in the gateway, until `rule set`. Its retry returned the same position |
+| Fail back, with new disks in `main1` and `main2`, which runs etcd | `verify` found six equal replicas, and `doctor` had no warning |
+| Destroy all but the archives, also `/etc/sitelog`, and restore to a time between `t8` and `t9`, on hosts with new names | `t8` was present, `t9` was absent, `t9` and `t10` were listed as discarded, the balance was right, and a new transfer committed |
+
+### Stumbles that the manual caused
+
+| Kind | Stumble | Fix |
+|---|---|---|
+| Wrong result | The restore says to list a transfer to find its time. With that exact time, the restore keeps the transfer, but `discarded.jsonl` lists it. Seen in a preview | Step 2 asks for a time between two transactions |
+| Wrong order | The guide installs the package in step 1. Step 5 links to directory archives, which need the user `sitelog` before the package. Avoided by reading ahead | The guide says so before step 1 |
+| Guess | No command creates that user | `archive.md` has the command |
+| Guess | A restore to new hosts needs the user id that owns the archive. With the package's id, a preview failed with `Permission denied` | The first step of "Restoring to new hosts" |
+| Missing | "Lost host" omits the archive's mounts and that user id | Its step 1 |
+| Read twice | "Mount the same network file system" sounds like one file system for both sites | One for each site |
+| Read twice | "Follow the steps above, except 4 and 5" was itself step 4, before a step 5 | It names the section and the steps to do |
+| Read twice | The restore to new hosts refers to a step that creates buckets | It says to name the existing ones |
+| Wrong order | On new hosts, `key_prefix` was set after `host-files`. That took eight edits, and `_gateway` lacked it | It is set before `host-files` |
+| Missing | After a restore, the saved copy of `/etc/sitelog` has the old `key_prefix`. Inferred, not run | Step 13 |
+| Missing | The failback never says to bring the site's archive back | Its step 3 |
+| Incomplete | "Lost host" gave `systemctl enable --now` without the units | It has an example |
+| Surprise | After a restore, `store rebuild` printed epoch 1919489, and `status` then showed 1799596173711. `status` first printed `STOPPED`, and that no node can prove that it holds every confirmed write | Step 9 explains both |
+| Missing | `doctor` on a node warned about the disk's size, and the guide did not say what counts as passing | It must exit with status 0 |
+
+The operator then repeated the restore with the rewritten steps. This time it kept `/etc/sitelog` and the application's host, changed the host names, and passed `--branch`.
+The data was as expected, and a new transfer committed. The trial changed no code.
+
+### Effects and limits of the simulation
+
+- `doctor` warned about the disks because they had less free space than `max_log_bytes`. The nodes had 256 MiB each.
+- Each host had its own network, mount and process namespaces, with overlays for `/etc`, `/usr` and `/var/lib`, and an empty `/run`.
+- systemd did not run. A substitute for `systemctl` started each `ExecStart` with the unit's user, directories and environment, and applied no file system sandbox or ordering.
+- The package's files were copied, and `postinst` was run. `apt-get`, `modprobe`, `sysctl`, `ssh` and `scp` were not run.
+- The archives were local directories, and a lost archive was a missing directory. **Neither trial has followed the guide's S3 steps.**
+- A power loss kept unflushed writes. The hosts shared a clock, and had no added latency, firewall or DNS. The load was 14 transfers, and `bench` was not run.

@@ -60,3 +60,6 @@ A separate script recomputed the checksums and hashes of the frame, the marker, 
 
 They found one bug. A cluster record whose lists of archived epochs had different lengths, or named missing shared fields, passed every check and then ended its reader with an uncaught exception.
 No release writes such a record, but etcd's value has no checksum of ours. `upgrade_record`, which every reader of a stored record calls, now refuses it.
+
+All 14 targets ran under libFuzzer with ASan and UBSan on four cores of a busy machine, each for 2.5 to 8 minutes, without another finding. The new ones executed 45,000 (`config`) to 2.9 million inputs.
+`control_message` executed only 1,600 and `command` 6,100, which is too few to mean much. After the last change of the formats, only `frame`, `record`, `segment` and `row` ran again.

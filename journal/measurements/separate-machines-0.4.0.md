@@ -57,3 +57,12 @@ No run had an error or a second failover. Each old primary rejoined, and `verify
 
 So the target of 1.5 times the batched load's p99 held in three of the six rounds, and the ratios range from 0.2 to 44. Steal changes more between two consecutive cases than the gateway could, so these machines
 cannot decide that target. The gateway was faster than direct connections in every round, by 2.8 to 200 times except where the primary had half its CPU time stolen.
+
+## The final check
+
+**The questions.** The commit path, the store and the log's writes have changed since the runs above, and one machine can neither drop unsynced writes for real nor give each node its own network.
+
+1. Does a real power loss of the primary, of either site or of all nodes lose a confirmed transfer, under load through a gateway?
+2. What is the highest rate with a p99 of 20 ms through a gateway, and how does it compare with a probe that only moves the same bytes over TCP?
+
+The same seven machines are the smallest cluster that answers them.

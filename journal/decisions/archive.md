@@ -118,6 +118,7 @@ Running each request on a detached thread would also give a timeout, but needs a
 |---|---|---|
 | A truncated write of a branch or record object blocked its location for ever. Only log objects were replaced | The simulator, in 18 of 200 seeds | Every object that fails its own checksum after an upload is replaced |
 | A rebuild omitted unarchived log without payloads, which was lost once every node had been rebuilt | The simulator, seed 1000000000022 | A checkpoint lists the segments of `list_required_ranges` |
+| `archive verify` reported the record of a short epoch as missing, although each uploader writes only those of its own epochs | The independent record, seed 9102 | A location needs only the newest record |
 
 ## Not built
 

@@ -1,6 +1,6 @@
 # Backup and restore
 
-The options here were compared on paper; no alternative was built, and no speed was measured.
+Except in the last section, the options here were compared on paper; no alternative was built, and no speed was measured.
 
 ## What a backup is
 
@@ -50,3 +50,8 @@ every later backup, each of which reported success.
 
 A damaged file is copied again, and linked into the earlier backups if its checksum is the one that they recorded. A
 mirrored file that no manifest lists has no checksum, so its own frames or blocks are verified instead.
+
+## Concurrent verification
+
+A backup now verifies its new files on several threads. For 900 MiB in tmpfs, on 12 overloaded cores and without link-time optimization, five alternating runs took
+2.39 to 2.58 s instead of 2.70 to 2.94 s. A run at a load of 90 showed no difference (4.3 to 5.4 s against 3.7 to 5.8 s). It was not compared with 0.3.0 again.

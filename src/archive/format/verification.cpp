@@ -192,7 +192,15 @@ class Verifier {
     for (std::size_t index = 0; index < locations_.size(); ++index) {
       verify_copy(index, format_branch_object_name(branch),
                   make_content_check(std::bind_front(parse_branch_object, branch)));
-      for (const std::string& name : *record_names)
+      // An uploader writes only the records of the epochs in which it works, and each has the history of the
+      // earlier ones. So a location needs just the newest, or any one if a later branch has that history.
+      Result<std::vector<std::string>> names =
+          list_objects({locations_[index]}, format_record_prefix(branch));
+      SITELOG_RETURN_IF_ERROR(names);
+      if (!record_names->empty() &&
+          (names->empty() || (branch == options_.branch && names->back() < record_names->back())))
+        names->push_back(record_names->back());
+      for (const std::string& name : *names)
         verify_copy(index, name, make_content_check(std::bind_front(parse_record_object, branch, name)));
     }
     return {};

@@ -47,6 +47,22 @@ class VerificationTest : public testing::Test {
   VerificationOptions options_;
 };
 
+TEST_F(VerificationTest, LocationNeedsOnlyTheNewestRecord) {
+  const auto add_record = [&](std::size_t index, const BranchId& branch, std::uint64_t epoch) {
+    consensus::ClusterRecord record;
+    record.set_cluster_id(7);
+    record.set_epoch(epoch);
+    get_or_throw(upload_record(*log_.stores[index], branch, record));
+  };
+  add_record(0, log_.branch.parent.value(), 1);
+  add_record(1, log_.branch.parent.value(), 2);
+  add_record(0, log_.branch.id, 10);
+  add_record(1, log_.branch.id, 11);
+  add_record(0, log_.branch.id, 12);
+  EXPECT_THAT(list_problems(), ElementsAre(testing::MatchesRegex("repaired second://.*/record/0*12-.*")));
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
 TEST_F(VerificationTest, RepairsEachKindOfDamageToEachObject) {
   const auto expected_objects = log_.stores[0]->copy_objects();
   for (const auto& store : log_.stores) {

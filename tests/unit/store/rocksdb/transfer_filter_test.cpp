@@ -294,6 +294,7 @@ TEST_F(StoredFilterTest, PartsOfALostCheckpointHideNoIdOfAnotherOneAtTheSamePosi
     }
     write_ids(*open_store("store"), count);
     copy_filter_files("lost", "store");
+    EXPECT_FALSE(has_usable_filter(get_path("store"))) << "count=" << count;
     check_lookups("store");
   }
 }

@@ -33,6 +33,21 @@ ReadStatus redirect_read(Request& request, const consensus::ServingState& state,
   return ReadStatus::kDone;
 }
 
+// Another node may have an intact store, but none has this scan's snapshot.
+void refuse_scan_page(Request& request, const consensus::ServingState& state, const Error& error) {
+  const std::uint64_t cursor = request.read->scan->cursor;
+  if (error.code == ErrorCode::kOther) {
+    fail_read(request, error.message);
+  } else if (cursor == 0) {
+    redirect_read(request, state, error.message);
+  } else {
+    request.refuse(Outcome::kUnknownCursor,
+                   fmt::format("ERR cursor {} has expired, because this node cannot read its snapshot ({}); "
+                               "start again at 0",
+                               cursor, error.message));
+  }
+}
+
 // Returns why the cluster may have commits that will not reach this node, or an empty string.
 std::string_view get_stale_reason(const StateSnapshot& state) {
   if (state.is_core_blocked) return "its core thread is blocked";
@@ -353,11 +368,11 @@ ReadStatus Reader::read_scan(Request& request, const StateSnapshot& state, store
     if (const auto status = await_whole_state(request, state)) return *status;
   }
   if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
-  write_scan_page(request);
+  write_scan_page(request, *state.serving);
   return ReadStatus::kDone;
 }
 
-void Reader::write_scan_page(Request& request) const {
+void Reader::write_scan_page(Request& request, const consensus::ServingState& state) const {
   const ledger::ScanRequest& scan = *request.read->scan;
   const TimePoint now = std::chrono::steady_clock::now();
   const std::optional<ScanCursors::Continuation> start =
@@ -377,7 +392,7 @@ void Reader::write_scan_page(Request& request) const {
   }
 
   const auto page = ledger::read_scan_page(snapshot, scan, start->start_name, request.version);
-  if (!page) return request.refuse(Outcome::kFailed, page.error().message);
+  if (!page) return refuse_scan_page(request, state, page.error());
   std::optional<std::uint64_t> next_cursor = 0;
   if (page->next_name) {
     next_cursor = scan_cursors_.add_cursor(scan.cursor, {scan.space, start->snapshot, *page->next_name}, now);

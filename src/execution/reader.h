@@ -66,7 +66,7 @@ class Reader {
   ReadStatus read_history(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus read_position_at_time(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
-  void write_scan_page(Request& request) const;
+  void write_scan_page(Request& request, const consensus::ServingState& state) const;
   ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus fail_log_read(Request& request, const StateSnapshot& state, std::string_view error_line) const;
 

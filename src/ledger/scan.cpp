@@ -89,7 +89,7 @@ Result<ScanPage> read_scan_page(const store::Snapshot& snapshot, const ScanReque
     written = write_row(writer, row);
     return written.has_value();
   });
-  if (!scanned) return make_error("ERR scan failed: {}", scanned.error().message);
+  if (!scanned) return tl::unexpected(Error{scanned.error().message, ErrorCode::kIo});
   if (!written) return tl::unexpected(written.error());
   return page;
 }

@@ -34,7 +34,7 @@ struct ScanPage {
 };
 
 // Blocks on the snapshot. The first page starts at "". The work and the page's size are bounded.
-// An error's message is the whole error line.
+// An error of the snapshot has ErrorCode::kIo. Any other error's message is the whole error line.
 Result<ScanPage> read_scan_page(const store::Snapshot& snapshot, const ScanRequest& request,
                                 std::string_view start_name, resp::Version version);
 

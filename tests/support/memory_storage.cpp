@@ -34,8 +34,10 @@ namespace {
 class MemorySnapshot final : public store::StorageSnapshot {
  public:
   MemorySnapshot(std::shared_ptr<const MemoryStorage::Contents> contents,
-                 const std::atomic<bool>& is_cache_cold)
-      : contents_(std::move(contents)), is_cache_cold_(is_cache_cold) {}
+                 const std::atomic<bool>& is_cache_cold, const std::atomic<bool>& should_fail_scans)
+      : contents_(std::move(contents)),
+        is_cache_cold_(is_cache_cold),
+        should_fail_scans_(should_fail_scans) {}
 
   Result<> get_versions(std::span<const Key> keys, store::IoMode mode,
                         const VersionVisitor& visit) const override {
@@ -49,6 +51,7 @@ class MemorySnapshot final : public store::StorageSnapshot {
 
   Result<> scan_range(store::KeySpace space, const store::KeyRange& range,
                       const store::RowVisitor& visit) const override {
+    if (should_fail_scans_) return tl::unexpected(Error{"a block is damaged", ErrorCode::kCorruption});
     for (auto row = contents_->rows.lower_bound(Key{space, range.start_name}); row != contents_->rows.end();
          ++row) {
       if (row->first.space != space || !range.ends_after(row->first.name) ||
@@ -61,6 +64,7 @@ class MemorySnapshot final : public store::StorageSnapshot {
  private:
   std::shared_ptr<const MemoryStorage::Contents> contents_;
   const std::atomic<bool>& is_cache_cold_;
+  const std::atomic<bool>& should_fail_scans_;
 };
 
 }  // namespace
@@ -118,7 +122,7 @@ Result<> MemoryStorage::flush() {
 
 std::shared_ptr<const store::StorageSnapshot> MemoryStorage::create_snapshot() const {
   const std::lock_guard lock(mutex_);
-  return std::make_shared<const MemorySnapshot>(applied_, is_cache_cold_);
+  return std::make_shared<const MemorySnapshot>(applied_, is_cache_cold_, should_fail_scans_);
 }
 
 Result<std::optional<std::string>> MemoryStorage::read_payload(Lsn address) const {

@@ -25,6 +25,9 @@ class MemoryStorage : public store::Storage {
   // While set, write and flush fail as on a full disk.
   void set_write_failure(bool should_fail);
 
+  // While set, each scan of a snapshot fails as on a damaged block.
+  void set_scan_failure(bool should_fail) { should_fail_scans_ = should_fail; }
+
   // While set, every non-blocking read of a snapshot reports that it would block.
   void set_cache_cold(bool is_cold);
 
@@ -44,6 +47,7 @@ class MemoryStorage : public store::Storage {
   std::shared_ptr<const Contents> applied_;
   std::shared_ptr<const Contents> durable_;
   bool should_fail_writes_ = false;
+  std::atomic<bool> should_fail_scans_ = false;
   std::atomic<bool> is_cache_cold_ = false;
 };
 

@@ -199,6 +199,17 @@ TEST_F(ReadPathTest, ScanKeepsOneSnapshotAcrossPagesAndConnections) {
   EXPECT_EQ(client_.call("SCAN " + get_cursor(repeated_page)), "[0 [c]]");
 }
 
+TEST_F(ReadPathTest, ScanOfADamagedStoreCanBeRepeatedOnAnotherNode) {
+  client_.call("MSET a 1 b 1 c 1");
+  node_.apply_log();
+  const std::string cursor = get_cursor(client_.call("SCAN 0 COUNT 1"));
+  node_.get_storage().set_scan_failure(true);
+  EXPECT_EQ(client_.call("SCAN 0"), "-TRYAGAIN a block is damaged");
+  EXPECT_THAT(client_.call("SCAN " + cursor), StartsWith("-ERR cursor " + cursor + " has expired"));
+  node_.become_standby();
+  EXPECT_THAT(node_.connect().call("AFTER 0-0 SCAN 0"), StartsWith("-REDIRECT"));
+}
+
 TEST(ScanCursorsTest, BoundsScanCountAndExpiresIdleScans) {
   test_support::MemoryStorage storage;
   ScanCursors cursors;

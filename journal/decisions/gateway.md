@@ -139,6 +139,19 @@ It now sends after every 64 sessions, oldest first. Gap and longest wait in ms, 
 So the gateway adds nothing to the gap. **The longest wait misses "the gap plus 50 ms" by about 120 ms**, as it does on direct connections: the new primary is not fast enough to drain the backlog within that time.
 On [separate machines](../measurements/separate-machines-0.4.0.md), before this change, the gap was 90 ms longer through the gateway. Its log shows that it had the new primary within 18 ms, so the rest came after the resend began. That was not measured again.
 
+### The window in a new epoch
+
+[Burst credit](write-admission.md#stalls) raised a client's window from 96 KiB to 4 MiB, and the gateway kept that window through a failover. With 64 clients, the flush after every 64 sessions then came only after the whole backlog,
+about 100 MB, had been copied into the links. A new epoch now resets the window, until the new primary's first reply grants another. The first guess, larger frames and batched sends, was wrong: the first frame commits in 5 to 7 ms either way.
+
+One build with a switch, alternately, on an idle 32-core AMD EPYC machine at 150,000/s, without steal. All times are in ms.
+
+| | The old primary's window | Reset |
+|---|---|---|
+| From the new primary's serving to its first frame | 55, 47 | 7, 6 |
+| Gap | 406, 397 | 352, 342 |
+| Longest wait | 639, 617 | 384, 391 |
+
 ### 100,000 TLS connections
 
 The limit of 20,000 open files for each process set the layout: eight gateways of one thread, each with its own generator and 12,500 connections. So no further source addresses were needed.

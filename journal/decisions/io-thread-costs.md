@@ -1,6 +1,6 @@
 # The I/O threads at 150,000 transfers/s
 
-**Decision.** An added thread takes only the other threads' excess sessions, and a session leaves a surplus thread only when it is idle. With [burst credit](write-admission.md#stalls),
+**Decision.** An added thread takes only the other threads' excess sessions, and the count falls only [with a wide margin](#decreases), because every move delays requests. With [burst credit](write-admission.md#stalls),
 the p99 at 150,000/s on 64 connections fell to 9 to 10 ms. TLS on 10,000 connections [still misses the target](tls-records.md). No change to the pipelined cost was kept.
 
 All runs: six nodes on tmpfs on idle 32-core AMD EPYC machines, Poisson arrivals, 1,000 accounts, 2 to 5 s after 1 s of warm-up, alternately, no link-time optimization, no wrong answer.
@@ -17,7 +17,7 @@ Invariants: each session is counted for exactly one thread of its group. A decre
 | A fixed thread count | Not chosen: two threads already cost a third more CPU than one at 40,000/s |
 | A consistent mapping from session numbers | Written, and dropped before any run: it left 4 connections on 3 of 12 threads, and 64 unevenly (3 to 7 each) |
 | Moving a session with its writes in flight | Not built: requests return to the thread that sent them, whose prefetcher also accounts for their memory |
-| **A count of sessions for each thread, and lazy decreases** | Chosen. A busy pipeline is never idle, so a wrong decrease and the increase after it move nothing |
+| **A count of sessions for each thread, and lazy decreases** | Chosen; [decreases are no longer lazy](#decreases). A busy pipeline is never idle, so a wrong decrease and the increase after it move nothing |
 
 | Variant | p50, ms | p99, ms | Write threads, cores |
 |---|---|---|---|
@@ -29,6 +29,35 @@ The price is 0.7 cores, because busy connections stay on the most threads that t
 
 **The result is not yet stable.** Later builds on other hosts gave 47, 17, 8.6, 8.3, 8.6 and 8.8 ms in the order of the runs; the first two had gaps of 35 and 20 ms. On a host with up to 8% steal,
 directly after a closed loop on the same cluster, they gave 340, 307, 422, 11, 9.3 and 24 ms. The 422 ms had only 0.7% steal and a gap of 53 ms, and is unexplained.
+
+## Decreases
+
+Lazy decreases cost 1.5 cores at 40,000/s. A new primary starts with six write threads for the failover's backlog, a connection with three writes in flight is never idle, and so all six stayed in use for good.
+The count itself fell to 1 even at 150,000/s, because threads that keep their sessions stay lightly loaded. Moving the sessions at that count would have overloaded one thread.
+
+So sessions move at each decrease again, and a decrease needs a margin: the mean delay of the last 200 ms, times n/(n-1) for n threads, must be below 50 µs. An increase needs 200 µs, as before.
+My first rule had the square of that ratio and 80 µs. It overestimated the step from two threads to one at 40,000/s, where the delay rises only from 18 to 26 µs, so a slower host would have kept two.
+
+One build with a switch, on two machines, for 3 s after 2 s of warm-up. The first figure in each cell used the first rule. At 40,000/s the runs include the last decreases.
+
+| | Lazy | With the margin | 0.3.0 |
+|---|---|---|---|
+| 40,000/s: cores of all nodes | 4.85 | 3.52; 3.72 | 3.34 |
+| p99, ms | 5.21 | 5.05; 5.57 | 5.48 |
+| 150,000/s: cores of all nodes | 8.16; 8.88; 8.56 | 6.96; 7.74; 7.90 | |
+| p99, ms | 8.77; 8.46; 7.28 | 8.91; 7.99; 9.06 | |
+
+At 150,000/s the count settles at 3 or 4. That saves a core, and may cost 0.5 ms of p99, which three runs cannot separate from noise.
+
+**The target at 40,000/s, a p99 of 5.0 ms on fewer cores than 0.3.0, is still missed.** The median is 4.55 to 4.60 ms, of which the round trip is 4. Single runs of other settings on the second machine:
+
+| Setting | Cores | p99, ms |
+|---|---|---|
+| `frame_interval` of 50 µs | 3.60 | 5.13 |
+| `frame_interval` of 100 µs | 3.39 | 5.50 |
+| One flow for each path, so no congestion detection | 3.86 | 5.66 |
+
+None was adopted. The p99 varies more between equal runs than between these, and an interval delays each frame to save CPU that is idle anyway.
 
 ## Does the larger thread limit cost peak throughput?
 

@@ -113,3 +113,13 @@ The closed loop's window is now 16,384 requests, which allows 1,000,000/s at 16 
 The larger window raises the closed loop's latency, so pass `--max-in-flight 64` to compare with earlier releases. An XML payload takes about 2.8 µs more.
 
 A time-ordered id first took its timestamp from the write's number and `--rate`, which fell behind the clock in a closed loop. Now the number itself is the scheduled time in microseconds.
+
+## Disconnects on a new cluster
+
+`AFTER` reads on a new cluster [were retried 58 to 170 times](../measurements/results-throughput.md#regressions) after a disconnect. No node had closed a connection. Polling the monitors after `cluster up` showed two causes:
+
+- A standby saves its state on another thread, so the status that follows a new record left before the activation's view listed its token. The next status came with the heartbeat, and until then, for 59 to 130 ms, monitors reported up to four standbys as down.
+  0.3.0 reported none. A standby now sends its status as soon as it is listed.
+- When the list of standbys changed, the generator spread its connections again by closing them, with their requests in flight. A connection whose address is still listed now awaits its replies first.
+
+`ConnectionPoolTest` and `SlowSaveTest.MonitorsLearnOfAListingWithoutWaitingForAHeartbeat` cover them.

@@ -112,5 +112,52 @@ The data was as expected, and a new transfer committed. The trial changed no cod
 - Each host had its own network, mount and process namespaces, with overlays for `/etc`, `/usr` and `/var/lib`, and an empty `/run`.
 - systemd did not run. A substitute for `systemctl` started each `ExecStart` with the unit's user, directories and environment, and applied no file system sandbox or ordering.
 - The package's files were copied, and `postinst` was run. `apt-get`, `modprobe`, `sysctl`, `ssh` and `scp` were not run.
-- The archives were local directories, and a lost archive was a missing directory. **Neither trial has followed the guide's S3 steps.**
+- The archives were local directories, and a lost archive was a missing directory. Only the [third trial](#the-third-trial) followed the guide's S3 steps.
 - A power loss kept unflushed writes. The hosts shared a clock, and had no added latency, firewall or DNS. The load was 14 transfers, and `bench` was not run.
+
+## The third trial
+
+A model-labelled trial by a third operator, on the manual with the fixes above, and the first with S3. Until the trial ended, it read only `README.md`, `docs/`, the files that
+the package installs, and one `install` script from `host-files`. It asked nobody. The binary was a development build of 0.4.0.
+
+**All four tasks ended with the expected data, and no step of the manual failed or was wrong.** The operator made two guesses, which were right. It also had to start again once,
+because its own simulation broke an S3 server. The guide's checks did not show that fault.
+
+The cluster was `three-sites.toml` on nine simulated hosts, with TLS, three etcd members, three monitors and one gateway. Each data site had a SeaweedFS server on a further host,
+with HTTPS from a private authority, and an access key that could only read, write and list its bucket.
+
+| Task | Result |
+|---|---|
+| Install with `host-files`, `init`, `doctor` | The second `status` after `init` printed `Writes: accepted`. `doctor` passed on all seven cluster hosts |
+| Write through the gateway | Two accounts and three transfers committed, and both buckets had a checkpoint |
+| Lose `main` and its S3 server | `dr1` was primary after 5 s. A transfer waited in the gateway, and got `NOQUORUM`. Its retry committed after `rule set` |
+| Fail back, with the disks intact | `verify` found six equal replicas. The archive of `main` caught up within 30 s of its server's start |
+| Destroy all but the buckets, also `/etc/sitelog`, and restore to a time between `t5` and `t6`, on hosts with new names | `t5` and its payload were present, `t6` was absent, and `t6` and `t7` were listed as discarded. A new transfer committed, the balance was right, and both buckets got a new checkpoint |
+
+Afterwards, `archive verify` repaired two epoch records that the bucket of `main` had missed, as `backup.md` predicts.
+
+### Stumbles that the manual or the product caused
+
+| Kind | Stumble | Fix |
+|---|---|---|
+| Weak check | The guide's `doctor` and `archive status` exited with 0 before anything was archived. In the first attempt, they did so although the bucket of `main` never worked | The guide waits for a checkpoint in each site |
+| Weak check | The failback's last checks showed no problem and a lag of 202 ms, while the bucket of `main` lacked a transfer from about 15 s earlier | The failback's step 6, and a paragraph in `archive.md` |
+| Dangerous advice | In the restore's step 9, the first `status` advised `promote --accept-data-loss --dry-run`. The next one accepted writes. The step mentioned only `STOPPED` | Step 9 says not to run it |
+| Surprise | Right after `init` succeeded, `status` said `the cluster is not initialized` | The guide says so |
+| Guess | Where `ca_file` belongs, and whether it reaches the nodes. `host-files` copies it | The guide's step 5 |
+| Guess | "The archive needs none of the old certificates or passwords" leaves out the access keys. The operator entered the old ones again | The step says to create new ones. Not run |
+| Missing | The guide's S3 step does not mention the region. The default suited SeaweedFS | The guide's step 5. Another region was not run |
+| Read twice | A restore to new hosts includes the step that stops the gateways, which no longer exist | It says when to skip that step |
+
+The trial changed no code, so the outputs in the second to fourth rows remain. The lag restarts because a new epoch's `WriteTimeline` counts the earlier log as one write at the epoch's start.
+It uses the log's own times only if a location has some log, and lacks more than 64 KiB. The rewritten steps were not run again.
+
+### Effects and limits of the simulation
+
+- In the first attempt, the hosts shared `/tmp`. SeaweedFS creates Unix sockets there that are named after its ports, so the two servers reached each other's components, and one lost the object `archive-id`.
+  `archive status` named that failure when it was next run, about 13 s later. The operator gave each host its own `/tmp`, and started again from nothing.
+- After its restart, the S3 server of `main` left a `PUT` unanswered for 10 s. The uploader repeated it.
+- Each host had its own network, mount and process namespaces, with overlays for `/etc`, `/usr` and `/var/lib`, and an empty `/run`. The data was in tmpfs, and the nodes had 256 MiB each.
+- systemd did not run. A substitute for `systemctl` started each `ExecStart` with the unit's user, directories and environment, and applied no sandbox or ordering.
+- The package's files were copied, and `postinst` was run. `apt-get`, `modprobe`, `sysctl`, `ssh` and `scp` were not run.
+- A power loss kept unflushed writes. The hosts shared a clock, and had no added latency, firewall or DNS. The load was eight transfers, so no log was trimmed. `bench` and Amazon S3 were not tried.

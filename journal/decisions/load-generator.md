@@ -116,10 +116,10 @@ A time-ordered id first took its timestamp from the write's number and `--rate`,
 
 ## Disconnects on a new cluster
 
-`AFTER` reads on a new cluster [were retried 58 to 170 times](../measurements/results-throughput.md#regressions) after a disconnect. No node had closed a connection. Polling the monitors after `cluster up` showed two causes:
+`AFTER` reads on a new cluster [were retried 58 to 170 times](../measurements/results-throughput.md#regressions) after a disconnect. No node had closed a connection.
+For up to 0.2 s after `cluster up`, the monitors report some standbys as down; 0.3.0 reported none in one trial. When the list of standbys then grew, the generator spread its connections again by closing them, with their requests in flight.
 
-- A standby saves its state on another thread, so the status that follows a new record left before the activation's view listed its token. The next status came with the heartbeat, and until then, for 59 to 130 ms, monitors reported up to four standbys as down.
-  0.3.0 reported none. A standby now sends its status as soon as it is listed.
-- When the list of standbys changed, the generator spread its connections again by closing them, with their requests in flight. A connection whose address is still listed now awaits its replies first.
+**The fix is in the generator:** a connection whose address is still listed awaits its replies before it moves (`ConnectionPoolTest`). The local reproduction had 30 retries before it, and none in three runs after it.
 
-`ConnectionPoolTest` and `SlowSaveTest.MonitorsLearnOfAListingWithoutWaitingForAHeartbeat` cover them.
+The monitors' delay remains, and is harmless. A standby counts as up only once a view lists its token. A monitor builds its list when the primary starts to serve, which can be just before that, and then keeps it for 200 ms.
+I first blamed the standby's heartbeat, and made it report its listing at once. **That change gained nothing here:** standbys were still down for 111 to 182 ms on a loaded machine, against 59 to 130 ms on a less loaded one before.

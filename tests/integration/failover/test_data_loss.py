@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from ..support.cluster import MAIN_NODES, NODES
+from ..support.cluster import MAIN_NODES, NODES, SLOW_PRIMARY_SETTINGS
 
 # Longer than failure_timeout, after which a silent primary would be replaced.
 OBSERVATION_SECONDS = 8
@@ -74,7 +74,9 @@ each_damage = pytest.mark.parametrize(
 
 @pytest.mark.parametrize("name", ["main2", "dr1"])
 @pytest.mark.parametrize("is_killed", [True, False], ids=["kill", "pause"])
-def test_standby_failure_does_not_stop_writes(cluster, load, name, is_killed):
+def test_standby_failure_does_not_stop_writes(make_cluster, start_load, name, is_killed):
+    cluster = make_cluster(settings=SLOW_PRIMARY_SETTINGS)
+    load = start_load(cluster)
     old_epoch = cluster.get_status()["epoch"]
     (cluster.kill_processes if is_killed else cluster.pause_processes)(name)
     load.assert_writes_flow(seconds=6)

@@ -3,6 +3,8 @@
 import random
 import time
 
+from ..support.cluster import SLOW_PRIMARY_SETTINGS
+
 
 def assert_same_primary(cluster, old_status):
     status = cluster.get_status()
@@ -10,7 +12,7 @@ def assert_same_primary(cluster, old_status):
 
 
 def test_long_cut_blocks_writes_and_moves_nothing(make_cluster, start_load):
-    cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys")
+    cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys", settings=SLOW_PRIMARY_SETTINGS)
     load = start_load(cluster)
     old_status = cluster.get_status()
     cluster.change_link("main", "dr", "--cut")
@@ -39,7 +41,9 @@ def test_primary_that_loses_large_packets_is_replaced(make_cluster, start_load):
     load.finish_and_verify()
 
 
-def test_flapping_link(cluster, load):
+def test_flapping_link(make_cluster, start_load):
+    cluster = make_cluster(settings=SLOW_PRIMARY_SETTINGS)
+    load = start_load(cluster)
     old_status = cluster.get_status()
     generator = random.Random(1)
     for cut_seconds in (0.05, 0.3, 1, 6, 0.1, 2.5, 0.5, 4.9, 1.5):
@@ -51,7 +55,9 @@ def test_flapping_link(cluster, load):
     assert_same_primary(cluster, old_status)
 
 
-def test_lossy_link_keeps_writes_flowing(cluster, load):
+def test_lossy_link_keeps_writes_flowing(make_cluster, start_load):
+    cluster = make_cluster(settings=SLOW_PRIMARY_SETTINGS)
+    load = start_load(cluster)
     old_status = cluster.get_status()
     cluster.change_link("main", "dr", "--loss-percent", 1)
     load.assert_writes_flow(seconds=10)

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from ..support.cluster import FAST_FAILOVER_SETTINGS, STANDBYS
+from ..support.cluster import FAST_FAILOVER_SETTINGS, SLOW_PRIMARY_SETTINGS, STANDBYS
 from ..support.load import read_available_reply
 from ..support.http import fetch_metrics
 from ..support.polling import wait_until
@@ -41,7 +41,9 @@ def test_bench_loses_nothing_when_primary_is_killed(cluster):
     cluster.verify_replicas()
 
 
-def test_short_pause_causes_no_failover(cluster, load):
+def test_short_pause_causes_no_failover(make_cluster, start_load):
+    cluster = make_cluster(settings=SLOW_PRIMARY_SETTINGS)
+    load = start_load(cluster)
     old_status = cluster.get_status()
     cluster.pause_processes("main1")
     time.sleep(3)

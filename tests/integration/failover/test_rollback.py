@@ -10,6 +10,7 @@ import pytest
 
 from ..support.cluster import DR_NODES, MAIN_NODES, NODES
 from ..support.directories import restore_files_in_place
+from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 
 # Longer than failure_timeout, so a recovery that needs no further report has finished.
@@ -222,3 +223,24 @@ def test_runtime_directory_outside_tmpfs_gives_a_new_token_at_each_start(cluster
         assert f"{runtime_directory} is not in tmpfs" in cluster.read_log("dr1")
         tokens, directory_ids = zip(*read_identities(cluster, "dr1"))
         assert len(set(tokens)) == 3 and len(set(directory_ids)) == 1
+
+
+def test_status_names_the_committed_log_that_rebooted_nodes_lack(make_cluster):
+    cluster = make_cluster(*THREE_SITES, "--no-gateway")
+    take_snapshots(cluster, "b1", "c1")
+    confirm_writes(cluster.open_connection("a1"))
+    # It saves the commit LSN in etcd, as the start of the next epoch.
+    cluster.run_admin_command("switchover", "--to", "a1")
+    cluster.wait_until_healthy()
+    cluster.cut_power("a1", "b1", "c1")
+    for name in ("b1", "c1"):
+        restore_files_in_place(cluster.directory / f"{name}.snapshot", cluster.directory / name)
+    cluster.start_processes("b1", "c1")
+
+    def is_awaiting_only_a1(status):
+        wait = status["recovery_wait"]
+        return wait and (wait["awaited_nodes"], wait["remedy"]) == (["a1"], "forced_promotion")
+
+    status = cluster.wait_for_status(is_awaiting_only_a1, "only a1 or a forced promotion can end the wait")
+    with expect_known_bug("status-omits-missing-committed-log"):
+        assert "is committed" in status["reason"], status["reason"]

@@ -3,6 +3,8 @@
 import json
 
 from ..support.http import fetch_metrics
+from ..support.known_bugs import expect_known_bug
+from ..support.load import read_available_reply
 from ..support.resp import get_error_code, parse_map
 from ..support.storage import (MIB, SMALL_SEGMENTS, assert_payloads, make_payload, run_on_primary,
                                write_transfers)
@@ -75,3 +77,15 @@ def test_incomplete_primary_answers_through_the_gateway_and_keeps_the_last_copy(
     answer = cluster.run_admin_command("member", "can-stop", "main1", check=False).stdout
     assert "last reachable copy" in answer
     assert "last copy" in cluster.run_admin_command("member", "remove", "main1", check=False).stderr
+
+
+def test_read_only_transaction_is_answered_while_the_primary_lacks_its_payload(make_cluster):
+    cluster, _ = return_empty_site(make_cluster, "ANY 1 OF remote")
+    cluster.run_admin_command("switchover", "--to", "dr1")
+    cluster.wait_until_healthy()
+    gateway = cluster.open_connection("gateway")
+    assert parse_map(gateway.run_command("TRANSFER.GET", "old-0"))["payload"] == make_payload("old-0")
+    assert gateway.run_pipeline([("MULTI",), ("TRANSFER.GET", "old-0")]) == [b"OK", b"QUEUED"]
+    gateway.send_command("EXEC")
+    with expect_known_bug("incomplete-primary-holds-reads"):
+        assert isinstance(read_available_reply(gateway, timeout=3), list)

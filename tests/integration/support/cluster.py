@@ -23,8 +23,10 @@ NODES = (*MAIN_NODES, *DR_NODES)
 DEFAULT_RULE = "ANY 2 OF standbys AND ANY 1 OF remote"
 # Several clusters fit on a small machine, and short tests cross segment boundaries.
 DEFAULT_SETTINGS = {"storage.memory_bytes": "256MiB", "storage.segment_bytes": "8MiB"}
+# The product's default, for the tests whose fault must not make the primary count as slow.
+SLOW_PRIMARY_SETTINGS = {"replication.replace_slow_primary": "true"}
 # For the tests of fast failovers. The others get `failure_timeout`, so that a busy machine causes none.
-FAST_FAILOVER_SETTINGS = {"timeouts.silence_timeout": "300ms", "replication.replace_slow_primary": "true"}
+FAST_FAILOVER_SETTINGS = SLOW_PRIMARY_SETTINGS | {"timeouts.silence_timeout": "300ms"}
 COMMAND_TIMEOUT = 180
 
 

@@ -1,6 +1,6 @@
 # Suspected bugs
 
-What model-labelled testers and fixers suspected, and nobody has reproduced. Unless it says otherwise, each comes from reading the code. Within a group, the worst is first.
+What model-labelled testers and fixers suspected, and what became of it. Unless it says otherwise, each lead comes from reading the code.
 
 ## Lost data or a wrong answer
 
@@ -12,31 +12,47 @@ Those about the examples ended with their failover wrappers, which [the gateway]
 
 ## Hangs
 
-| Lead | Where |
+None is open. A model-labelled reviewer settled the 23 leads of this section before release 0.4.0. A verdict comes from reading the code, unless it names a run or a test.
+
+### Real
+
+Each is in the [known issues](../../docs/known-issues.md).
+
+| Lead | Evidence | Test |
+|---|---|---|
+| A firewall that rejects a running primary passes for a crash, so it is fenced even while the needed standbys' state volumes hang | `FailureDetector::find_failover` accepts stalled reporters after a crash, but not after a silence | None: `cluster link` cannot reject connections |
+| Through a gateway, a `SETTLE` or `RETURN` of an absent id makes the writes behind it repeat | 250, 1,000 and 4,000 pipelined `SETTLE`s took 1.4, 5.9 and 23.2 s, against 0.02, 0.04 and 0.16 s directly (one run, at a load average of about 90). So the time is linear, not quadratic | None: tests assert no speed |
+| `status` names only the reboots when committed log is missing too | [Reproduced](../bugs/status-omits-missing-committed-log.md) | Expected to fail |
+| A restored `log/` keeps its void tail if earlier damage stops the second scan, and the node may report a false log conflict | `drop_restored_void_log` returns if that scan ends at or below the epoch's end. A node with a conflict serves nothing | None: the applied LSN must also be a frame boundary of the void tail |
+| The first append after a start on an empty mount point saves the log's id on the core thread | `NodeStorage::append_frame`. The other half of the lead is fixed: a job now removes an obsolete rebuild | None: only its timing differs from a reported stall |
+| New: a location that is rolled back within the window of concurrent uploads can keep a hole | `upload_counted_object` checks only the object that was last when that upload began. Objects 1 to 12 begin after X; 1 to 5 count; the rollback keeps X; 6 to 12 then count too | None: it needs control of each upload's order |
+
+### By design
+
+| Lead | The manual says so in |
 |---|---|
-| A firewall that rejects all connections of a running primary passes for a crash. If the needed standbys' state volumes hang, the fence then stops writes that could have resumed with that primary | `FailureDetector::find_failover` |
-| Through a gateway, each `SETTLE` or `RETURN` of an absent id makes all writes in flight behind it repeat. A pipeline of such commands takes a round trip for each, and a number of attempts that is quadratic in the connection's window | `WriteOrder::is_undecided` |
-| A torn write leaves no evidence if its first sector keeps its old content and has less than 16 bytes of the pattern. On a whole commit set, that needs a forced promotion | `diagnose_tail` |
-| A running node with lasting damage and no store blocks a forced promotion, and cannot be its target, until its store is replaced | `choose_forced_end` |
-| `log/` is restored with a void tail that has a frame boundary at the applied LSN, and earlier damage stops the second scan. The tail then stays, and the node may report a false log conflict | `NodeStorage::drop_restored_void_log` |
-| The first append after a start on an empty mount point saves the log's id on the core thread, and so does the removal of an obsolete rebuild. A stalled disk then stalls that thread | `NodeStorage::append_frame`, `CopyService::supervise_rebuild` |
-| An attestation ends when the node reopens its storage within the process, as after the replacement of a store | `sitelog attest` |
-| If a rollback leaves the longest log below a known commit, and the primary is down, `status` [names only the reboots](recovery-black-box.md#findings) as the reason. Its remedy is right | `explain_wait` |
-| Release 0.3.0 starts on upgraded data if `state` was deleted and the store was not flushed since the upgrade. It moves the new frames aside and joins nothing; 0.4.0 recovered (one run) | The upgrade |
-| `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
-| If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
-| Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
-| Statuses need about 10 KB/s on each connection, so a smaller share of a link would queue them | `NodeStatus` |
-| A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
-| The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |
-| The second hold of `verify` fails a node whose disk calls take over 1 s, and the next `verify` is then often refused | `verify.cpp` |
-| Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
-| One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
-| While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
-| Two parallel backups during a rebuild waited about 60 s for their sources' checkpoints (one run) | `backup` |
-| A recovery just after the monitors' start chose a corrupt node over the repaired one, which was not yet connected to any standby | `Recovery` |
-| With ioredis's auto-pipelining, `call("Multi")` in mixed case hangs the client, and a `Buffer` as a command's name ends the process | `examples/` |
-| A source counted as damaged for 90 s after its read error had ended (one run) | `LogRepairer` |
+| A torn write can leave no evidence, and then counts as a faulty range | [Log format](../../docs/log-format.md) |
+| A running node with damage and no store blocks a forced promotion, until it has replaced its store, or is stopped and named | [Forced promotion](../../docs/runbooks.md#forced-promotion) |
+| An attestation ends with a restart within the process | [Attestation](../../docs/recovery.md#attestation) |
+| Release 0.3.0 starts on upgraded data whose `state` was deleted, and joins nothing | [Upgrades](../../docs/upgrades.md#from-030-or-earlier), which excludes a return |
+| `site_loss_rule` applies neither to hung disks nor to a standby that catches up after a pause or a partition | [Commit rules](../../docs/commit-rules.md#after-the-loss-of-a-site) |
+| A successor that is slow at once stays for 10 minutes. A node's own pause also restarts its timer of 10 s for a stalled rebuild, because the pause explains the lack of progress | [A slow primary](../../docs/slow-primary.md), for the first part |
+| Statuses need bandwidth: the busiest connections of an idle default cluster sent 10 to 16 KB/s (one run) | [Peer protocol](../../docs/peer-protocol.md#sessions) |
+| `verify` can fail a node whose disk calls take over 1 s, because a longer hold would stall writes | [Verify](../../docs/command-line.md#verify) |
+| A crash forgets up to 60 s of a payload's age, which only delays its expiry | [Payload expiry](../../docs/storage.md#payload-expiry) |
+| Parallel backups wait for each other, because a source keeps one checkpoint for each caller | [Backups](../../docs/backup.md): one at a time from each node |
+| A recovery can choose a corrupt node while the intact ones cannot meet the rule. The monitors replace it after 10 s once they can | [A corrupt store](../../docs/storage.md#a-corrupt-store) |
+| Damage outlasts its read error, because `LogRepairer` reads its own copy again only after every tenth failed fetch | [Scrubbing and repair](../../docs/storage.md#scrubbing-and-repair) |
+
+### Not reproduced
+
+A switchover's dry run was once refused just after a standby's restart. All 12 were accepted when each followed a restart as soon as the cluster was healthy. An earlier refusal is the check's purpose, and changes nothing.
+
+### Ended with their code
+
+- The three leads of `ResetGuard`. A corrupt node now [keeps its log](../decisions/repair-in-place.md) and replaces only its store, so it waits for no other member's log and fetches nothing first.
+- The lead of `AmendmentAuthor`. A freeze now ends only when etcd holds a newer view, and a standby saves a view only after it has flushed the log that was committed when that view was issued.
+- The lead of the ioredis wrapper. The examples pass their options to ioredis itself, and do not enable auto-pipelining.
 
 ## Failed fault runs
 
@@ -48,9 +64,8 @@ Those about the examples ended with their failover wrappers, which [the gateway]
 
 - For 0.4.0, what the audits of [the recovery](recovery-black-box.md#not-tested), [damaged disks](damaged-disks.md#directed-cases) and [the gateway](gateway.md#not-tested) list as not tested. The black-box runs precede every fix after `cbc24ba4`.
 - Piecing a frame together from copies that are each damaged in another sector. The product does not do that.
-- Payload expiry during the out-of-order copy of payloads.
-- Kept freezes without a monitor, and the limit of 32 freezes.
-- The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
+- Payload expiry during the copy of old payloads, on real processes. The simulator has it.
+- Owner files on real volumes.
 - `CLIENT KILL` after a backward step of the clock.
 - The package's units under systemd. They pass `systemd-analyze verify`.
 - go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has.
@@ -76,13 +91,13 @@ Those about the examples ended with their failover wrappers, which [the gateway]
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
 - The simulator exempts a node from the check of a forced promotion once any operation has named it as destroyed. Nothing limits the runs that end early because every copy or every current store is lost, and the guarantees do not state the second case.
 - No cluster test covers a wholly unreadable segment whose read error ends before the first repair write.
-- The [review of the tests of 0.4.0](changed-tests-0.4.0.md) left two gaps. No script sets `SITELOG_PREVIOUS_BINARY`, so `test_previous_release_refuses_upgraded_data_and_backups` is skipped. `make test` runs 100 seeds for each core, not 150.
+- The [review of the tests of 0.4.0](changed-tests-0.4.0.md) left two gaps. No script sets `SITELOG_PREVIOUS_BINARY`, so `test_previous_release_refuses_upgraded_data_and_backups` is skipped; it passes when that is set. `make test` runs 100 seeds for each core, not 150.
+- Most cluster tests [keep a slow primary](changed-tests-final.md#slow-primaries), so they cannot notice a needless replacement.
 - Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
-- The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
+- The simulator passes time 0 to `store rebuild`, and has no model of diverging histories.
 
 ## Seen once while testing 0.4.0
 
-- Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
-- No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.
+- Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`. Those clusters now keep a slow primary.
 - `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors. Those monitors had only the old record, which the [assumptions](../../docs/guarantees.md#assumptions) exclude. It was not examined further.
 - A simulation with altered timing advised a forced promotion that the oracle found unnecessary. After the loss of etcd and `store rebuild`, one node had a torn write beyond the end of the old primary's log, and that primary had kept its token. Whether the monitor or the oracle is wrong is undecided.

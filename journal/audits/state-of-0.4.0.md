@@ -16,14 +16,14 @@ The three branches that it lists were lost before they were merged, so the store
 
 - `id_retention`, with its run of 1.5 billion ids. The partition format allows it.
 - The run of 3 TB. It needs a payload kind in `bench` that compresses a hundredfold, and a script.
-- Golden-byte tests of the formats, which should follow the last change of a format. Before them, delete the payload table's `encoding` byte: compression ended up in the ledger's rows, so it is always 0.
+- Golden-byte tests of the formats, which should follow the last change of a format.
 - The manual's rewrite for incidents, `docs/known-issues.md`, and the trial by a new reader.
 - Any run of this code on separate machines, on Intel, or with 100 and 500 million accounts.
 
 ## What is open, in order
 
 1. **No restore after `archive skip`** of a damaged payload; see [the bug](../bugs/skipped-frame-blocks-checkpoints.md). A manifest must be able to list lost payloads. The same command would serve a backfill whose last copy is gone.
-2. **[Five regressions](../measurements/results-throughput.md#regressions).** The worst: a closed loop of large `SET`s stalls for up to 1.8 s at each store checkpoint, and confirms a third of 0.3.0's rate. [Its likely cause](../decisions/store-partitions.md#what-remains) is known.
+2. **[Five regressions](../measurements/results-throughput.md#regressions).** The stalls of large `SET`s [are fixed](../decisions/large-values.md#stalls-at-checkpoints), and their rate is a tenth below 0.3.0's.
    `AFTER` reads on a new cluster see disconnects, without a known cause, and a backup takes a sixth longer. The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
    The new primary serves as early as before; the extra 40 ms lie between that and its first confirmation. The suspects are burst credit and batched sends, and for the cores, I/O threads that now stay in use for longer.
 3. **The peak.** The core thread is no longer the limit: without payloads, six nodes confirm over a million transfers/s. With 2 KB, the I/O threads need 7 to 9 µs a transfer, and each standby 5 µs, of which tmpfs is a quarter.
@@ -35,7 +35,7 @@ The three branches that it lists were lost before they were merged, so the store
 8. **The archive's limits:** a stale copy of a location keeps its id and counts as complete until `archive verify` runs; a damaged local segment is not repaired from the archive; checkpoints upload without a rate limit; a hung directory blocks a node's shutdown; Amazon's S3 is untested.
 9. **While the primary lacks an old payload,** a gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC` of it.
 10. **Lines.** `consensus/`, `log/` and `node/` have about 26,700, against the 23,538 that they were meant to fall below.
-11. **A lead that could book twice:** filter parts that outlive a truncated `MANIFEST`; see [the leads](leads.md#lost-data-or-a-wrong-answer). Close it before the formats are frozen.
+11. The lead that could book twice [is closed](../decisions/store-partitions.md#checkpoint-ids).
 12. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
 13. **CI** takes about 35 minutes, against 30. Under heavy CPU contention the monitors rightly replace a slow primary, which fails tests that assume `main1`; the test clusters cannot turn that off.
     A new node grows by 5 MB during its first 200 writes, for a reason that was not found.

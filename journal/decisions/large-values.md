@@ -54,3 +54,37 @@ which can wait for that thread. It now has its own.
   The values' files use LZ4, so their header differs in a second byte.
 
 Not measured: latency during a collection, and cold reads or scans of large values.
+
+## Stalls at checkpoints
+
+With [checkpoints](store-partitions.md), a closed loop of 1,850-byte `SET`s stalled for 0.7 s on a new cluster and 1.8 s after other loads, and lost half to two thirds of its rate.
+
+**Cause.** The flush is the limit in every version: in 0.3.0 its thread uses exactly one core, while another thread fills the next memtable. A checkpoint copied up to 512 MiB into a `WriteBatch`, then into the memtable, and then flushed it.
+Its two threads together used one core, 40% of it before the flush, much of that in page faults. Writes waited for all three steps.
+
+| Change | Reason |
+|---|---|
+| A generation ends at 38 to 48 MiB of large values, plus at most one batch | That bounds the wait |
+| The `WriteBatch` is in huge pages | The allocator maps it anew each time |
+| A generation that fills during a checkpoint gets its `WriteBatch` on another thread | It can no longer change, so the copy overlaps the flush, and the memtables still get one atomic write at a time |
+| `--wrap` gives RocksDB a CRC32C with SSE 4.2 | Debian's build uses tables. In a profile, the checksum fell from 22% of the flush to 6% |
+
+`benchmarks/measure.py --threads "set;;--rate 0 --warmup-seconds 1 --seconds 4 --workload set"`: six new nodes on tmpfs, 32 AMD EPYC cores, three alternating runs. Only 0.3.0 had link-time optimization. Steal above 3% is in parentheses.
+
+| Build | Confirmed/s | Longest gap, ms | `BUSY` replies | Compactions on the primary, cores |
+|---|---|---|---|---|
+| 0.3.0 | 156,778 (7%); 180,890; 195,288 | 165; 213; 121 | 0 | 0.16; 0.20; 0.18 |
+| Before | 74,823; 84,146; 94,376 | 797; 773; 676 | 46,144; 49,920; 62,400 | 0.03; 0.03; 0.04 |
+| **All four changes** | 117,354 (32%); 170,727; 162,601 | 69; 136; 122 | 0 | 0.28; 0.70; 0.55 |
+| The same with generations of 90 to 112 MiB | 148,319 (4%); 160,100; 161,254 | 249; 242; 253 | 0 | 0.23; 0.25; 0.24 |
+
+The stalls are gone, but **the rate is still about a tenth below that of 0.3.0**: the memtable is filled between flushes, which takes a quarter of the time. The gain of each change alone was not measured, nor was the case after other loads.
+
+Transfers did not get slower. With 1,000 accounts the peak was 421,887 (4%), 399,436 (7%) and 449,036 before, and 383,765 (6%), 478,720 and 475,646 after. With 20 million it was 347,947 (3%) and 367,931, in one run each. No run had a wrong answer.
+
+**The cost** is more files in level 0, so the keys are compacted more often. That grows with the number of keys, and no run was long enough to show its limit. A higher level 0 trigger for `key_value` should offset it, and was not tried.
+
+| Not built | Reason |
+|---|---|
+| Fill the memtable in small batches, on several threads | Any flush that RocksDB starts in between would store rows without their `state` |
+| Fill the next memtable during the flush | It should recover the last tenth. It needs a third generation, and the guard against [two queued flushes](rocksdb-tuning.md) again |

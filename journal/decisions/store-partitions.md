@@ -76,6 +76,7 @@ So each file states a fact about one set of ids, which no crash, rollback or mix
 | **A key of its own, and the id in the epoch's field** | Chosen. The layouts stay, so the filter of an earlier release loads without a scan: a store without the key uses its epoch |
 
 That replaced `remove_stale_records`, and a failure of the journal no longer fails a checkpoint. `PartsOfALostCheckpointHideNoIdOfAnotherOneAtTheSamePosition` checks both ways of writing one.
+Its first version also passed with the epoch as the id, because its lookups could end before the filter had loaded. It now fails with that mutation.
 
 ## Measurements
 
@@ -143,10 +144,7 @@ None of these was built.
 
 ## What remains
 
-- **Closed-loop `SET` of 1,850 bytes stalls for 1.7 s, and confirms 65,000/s against 180,000/s in 0.3.0.** Likely cause, found by reading (model-labelled, not profiled): such a generation
-  `needs_blob_files`, so `flush_rows` copies up to 512 MiB into one `WriteBatch`, then into the memtable, and then waits for the flush with LZ4, all in sequence. Once the next generation
-  is full, `add_batch` blocks until all that ends, and the 256 MiB tail fills. 0.3.0 filled one memtable of at most 128 MiB while it flushed another. Likely fix: seal such generations
-  near 64 MiB in `get_fill_fraction`, which shortens the stalls. The rate probably also needs the next memtable to fill during the flush, which changes invariant 2; each flush must still end at a `state`.
+- The stalls of large `SET`s [are fixed](large-values.md#stalls-at-checkpoints), but their rate is still about a tenth below that of 0.3.0.
 - Merge resident accounts only when the new runs equal the base, with a trigger near 40 runs. That is one constant, `kResidentAccountMerges`, and costs disk space and load time.
 - RocksDB's table builder is about 40% of a partition's checkpoint. Many rows in one value would avoid it.
 - Partitions are never merged. A short `payload_retention` or little memory makes them as small as 20,000 rows, and RocksDB's cost for each change of its files grows with their number.

@@ -39,3 +39,35 @@ All were in unreleased code. `tests/integration/backup/test_archive_limits.py` h
 | `payload_retention`, and the restore of a backup of a cluster with an archive | Expired payloads stayed hidden, and the others were readable |
 | About 25 invalid URLs, positions, times, branches and combinations of options | Each was refused, except an empty `--branch`, which counts as none |
 | The runbook [Bad batch](../../docs/runbooks.md#bad-batch), as written and twice, with legs, a return, reservations and a decline | The balances and reserved amounts were those before the batch |
+
+## Second audit: skipped frames, stale locations and the store
+
+A model-labelled test of commit `95922d0a`, by another tester who wrote none of the code. Most trials ran once, all on three nodes under `ANY 1 OF standbys`, with archives in directories and at most 17 MB of archived log.
+No read returned nil or wrong bytes, no balance or outcome changed, and no retry booked twice.
+
+| Finding | Status |
+|---|---|
+| After `archive skip` in an idle cluster, no restore passed the gap, and every check reported success | [Fixed](../bugs/idle-cluster-has-no-object-after-checkpoint.md). The tester did not run the fix |
+| After a rollback of both locations, or of the only one, past trimmed log, archiving never resumes | [Open](../bugs/lost-object-blocks-fill.md). The manual had named only the end of trimming |
+| One restore in that trial succeeded with an empty `lost_payload_ids`, although no location had the objects with 64 payloads | It reads no object before its checkpoint. `archive verify` reported the range, and the manual now says so |
+| After a range was put back, a restore still took the checkpoint with the damaged frame | The manual now says so |
+| With other bytes of one frame damaged on each node, each location's restore lost another payload | The manual now says so |
+| A target between a gap and the next checkpoint is refused with advice to add a location or to restore the position before the gap | Open. The message does not say that a later target works |
+
+| Trial that passed | Checked |
+|---|---|
+| Four damaged frames at once: a payload, a zeroed header, a frame without payloads and a segment's first block. Three skips, a failover and an emptied node followed | `backup` and `verify` failed without `--allow-damaged-log`. Exactly the two overwritten payloads were lost |
+| Restores of that cluster before, in and after the gap; then writes, a restart, and a second backup and restore | Targets from the gap to the checkpoint were refused. Every payload on every node, a retry of every id, and the balance |
+| A segment deleted on every node; a damaged last frame; `blob` payloads | The lost ids were those whose reads failed. With `blob`, none was lost |
+| A range put back; expiry of the damaged payload; a flipped bit in a backup's damaged segment | `LOG DAMAGED` ended, and the next backup had no damage. The altered backup was refused |
+| A rollback of one location, idle and under load, after trimming; of both, and of the only one, under load | Noticed within about 5 s. A restore from each location alone reached the last write |
+| A rollback to before a gap and a restore's branch | The same digest from both locations, and every read with only the refilled one |
+| 824 MiB of `SET`s of up to 512 KiB and `DEL`s on 300 keys, with 128 MiB of memory, four crashes and four power losses of all nodes | Every key on every node against an exact model, after each fault |
+| A `MANIFEST` cut back by one or two flushes, four times, on two or all nodes, with 102,500 UUIDv7 and random ids | With each node as the primary, the newest 40,000 ids and a tenth of the others returned their first positions |
+
+The first runs of the last two trials stopped, and the scripts were changed. A power loss left a torn frame on the primary, so the recovery waited for an attestation, which the guarantees allow; the second run did not meet that case.
+A truncated `MANIFEST` named deleted files on every node, so no store opened; the second run put those files back in three of its four rounds.
+
+A trial of lost log must restart the nodes: at first, their cached frames refilled a location with log that they had trimmed.
+
+**Not tried:** S3, and a rollback in a branch of more than 768 MiB, where the refill starts at an object instead of the branch's base. Only a unit test covers that search.

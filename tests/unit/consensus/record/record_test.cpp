@@ -139,6 +139,7 @@ TEST_F(RebuiltHistoryTest, SurvivorIsUnprovenUnlessTheNewestViewListsItsToken) {
 
 TEST_F(RebuiltHistoryTest, UpgradeRefusesMalformedArchivedEpochs) {
   ClusterRecord record = activate_epoch(record_, 500);
+  record.set_format_version(kRecordFormatVersion);
   archive_epochs(record, 0);
   get_or_throw(upgrade_record(record));
   ClusterRecord short_record = record;

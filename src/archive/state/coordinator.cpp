@@ -72,7 +72,11 @@ void Coordinator::handle_location_report(const std::string& node, const consensu
     supervision = {};
     return log_state();
   }
-  supervision.checkpoint_time_ms = std::max(supervision.checkpoint_time_ms, report.checkpoint_time_ms());
+  if (report.checkpoint_time_ms() > supervision.checkpoint_time_ms) {
+    supervision.checkpoint_time_ms = report.checkpoint_time_ms();
+    // Otherwise: in an idle cluster no object reaches the checkpoint, so no restore passes unarchived log.
+    if (!state_.gaps().empty() || get_start_point(state_).lsn() != 0) log_meta_key_(kArchiveCutKey, "");
+  }
   if (report.generation() != state_.generation()) return;
   if (report.has_rewound_end()) {
     spdlog::warn("the archive of site {} has lost its newest objects, and is filled again from LSN {}",

@@ -100,6 +100,8 @@ def test_checkpoint_follows_a_skipped_frame(make_cluster):
                "the damaged frame is skipped", ARCHIVE_TIMEOUT)
     wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] > get_lsn(positions["gap-127"]),
                "a checkpoint follows the gap", ARCHIVE_TIMEOUT)
+    wait_until(lambda: (get_end_lsn(cluster, "dr") or 0) >= list_checkpoint_lsns(cluster, "dr")[-1],
+               "an object reaches the checkpoint without a further write", ARCHIVE_TIMEOUT)
     positions |= write_transfers(cluster.open_connection("gateway"), "new", mebibytes=1)
     wait_until_archived(cluster, positions["new-31"])
     assert cluster.run_json_command("archive", "verify")["problems"] == []

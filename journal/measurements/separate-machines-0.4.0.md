@@ -66,3 +66,36 @@ cannot decide that target. The gateway was faster than direct connections in eve
 2. What is the highest rate with a p99 of 20 ms through a gateway, and how does it compare with a probe that only moves the same bytes over TCP?
 
 The same seven machines are the smallest cluster that answers them.
+
+**Setting.** Commit 95922d0a on seven AMD machines of 8 cores, 2 ms apart inside a site and 4 ms between the sites. The gateway and the generator shared the seventh.
+
+### Power losses
+
+Each run offered 40,000 transfers/s of 2 KB for 25 s. The hosts were first cut off, and then lost their processes and their unsynced writes. They started again 4 to 5 s after the cut.
+
+| Power loss of | Gap, ms | Longest wait, ms | Errors | Afterwards |
+|---|---|---|---|---|
+| The primary | 456 | 614 | 0 | `main2` was the primary, and `main1` rejoined |
+| The site `main` | 5,674 | 6,062 | 0 | `dr1` was the primary |
+| The site `dr` | 5,455 | 5,791 | 0 | The same primary and epoch |
+| All six nodes | 7,663 | 7,977 | 0 | `main1` was the primary again, without `attest` |
+
+Each run confirmed all of its 1,000,000 transfers, and the generator's read-backs and balances were right. `verify` then found six equal replicas. Each case ran once.
+The last three gaps are mostly the outage itself: the default rule cannot be met without either site. Writes resumed 1 to 2 s after the hosts had started.
+
+These machines cannot reboot, so the restart deleted each boot page by hand. It was in tmpfs, which a real reboot empties. The nodes of `main` logged new tokens; the other logs were not read.
+
+### The highest rate
+
+The product and a probe alternated three times at each rate, for 6 s. The probe sends the same bytes over 16 TCP flows, once to each site, and has no disk, ledger or gateway.
+Each cell is p50 / p99 in ms. Other tenants took 0 to 18% of a node's CPU time.
+
+| Transfers/s | sitelog, through a gateway, on disks | The probe |
+|---|---|---|
+| 10,000 | 9.7 / 18.5; 11.2 / 28.9; 8.2 / 11.9 | 6.6 / 10.4; 7.2 / 12.1; 6.9 / 10.6 |
+| 20,000 | 12.7 / 39.5; 9.2 / 17.5; 11.2 / 91.5 | 7.3 / 11.0; 6.9 / 9.5; 7.1 / 11.4 |
+| 40,000 | 12.7 / 40.6; 12.8 / 21.0; 14.6 / 28.4 | 7.5 / 11.1; 7.0 / 10.3; 8.5 / 18.0 |
+| 80,000 | 28.1 / 214; 32.7 / 149; 131 / 376 | 17.3 / 64.3; 11.4 / 49.5; 12.6 / 64.4 |
+
+**No rate kept a p99 of 20 ms in all three runs.** The median run kept it at 10,000/s, and the probe kept it up to 40,000/s. At 80,000/s the probe itself misses it threefold, so this network cannot show 150,000/s.
+sitelog sustained 80,000/s, and no answer was wrong. Its p50 is 2 to 6 ms above the probe's up to 40,000/s. The flushes, the gateway and the guard's second local standby are the differences; their shares were not measured.

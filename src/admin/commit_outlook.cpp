@@ -1,6 +1,21 @@
 #include "admin/commit_outlook.h"
 
 namespace sitelog::admin {
+namespace {
+
+// A standby that is behind acknowledges a new write up to one round trip after the committed log.
+consensus::AckDelays add_round_trip(consensus::AckDelays delays, const ClusterState& state,
+                                    const std::string& name) {
+  const auto& paths = state.get_node(state.view.serving_primary()).status().replication().paths();
+  const auto path = std::ranges::find(paths, name, &replication::PathStatus::peer);
+  if (path == paths.end()) return delays;
+  for (std::optional<Duration>* delay : {&delays.received, &delays.flushed, &delays.replayed}) {
+    if (*delay > Duration{}) **delay += std::chrono::microseconds(path->base_delay_us());
+  }
+  return delays;
+}
+
+}  // namespace
 
 std::optional<CommitOutlook> CommitOutlook::create(const ClusterState& state) {
   const consensus::PrimaryStatus& primary = state.get_primary_status();
@@ -17,13 +32,17 @@ std::optional<CommitOutlook> CommitOutlook::create(const ClusterState& state) {
                           })});
   }
   std::vector<consensus::AckDelays> delays;
+  std::vector<consensus::AckDelays> write_delays;
   for (const rule::Member& member : membership.get_rule().get_members()) {
     delays.push_back(consensus::read_ack_delays(consensus::get_acked_log(primary, member.name)));
     if (const consensus::NodeView& node = state.get_node(member.name); node.is_reachable())
       delays.back().apply_faults(node.status());
+    write_delays.push_back(add_round_trip(delays.back(), state, member.name));
   }
   const std::size_t primary_index = open_views.back().quorum.get_roles().primary_index;
-  return CommitOutlook({membership.get_rule(), primary_index, std::move(delays)}, std::move(open_views));
+  return CommitOutlook({membership.get_rule(), primary_index, std::move(delays)},
+                       {membership.get_rule(), primary_index, std::move(write_delays)},
+                       std::move(open_views));
 }
 
 consensus::ViewQuorum CommitOutlook::make_ready_quorum() const {

@@ -19,6 +19,10 @@ class CommitOutlook {
 
   std::size_t get_primary_index() const { return open_views_.back().quorum.get_roles().primary_index; }
   const consensus::AckForecast& get_forecast() const { return forecast_; }
+  // How long the next write would wait if only `standbys` acknowledged. Unset if it would never be confirmed.
+  std::optional<Duration> estimate_stall(rule::NodeSet standbys) const {
+    return write_forecast_.estimate_stall(standbys);
+  }
   // The newest view, with each standby left out of the clauses for whose level it is not ready.
   consensus::ViewQuorum make_ready_quorum() const;
   const consensus::ViewQuorum& get_newest_quorum() const { return open_views_.back().quorum; }
@@ -33,11 +37,15 @@ class CommitOutlook {
     rule::NodeSet counted_nodes = 0;  // They acknowledge with the token that this view lists.
   };
 
-  CommitOutlook(consensus::AckForecast forecast, std::vector<OpenView> open_views)
-      : forecast_(std::move(forecast)), open_views_(std::move(open_views)) {}
+  CommitOutlook(consensus::AckForecast forecast, consensus::AckForecast write_forecast,
+                std::vector<OpenView> open_views)
+      : forecast_(std::move(forecast)),
+        write_forecast_(std::move(write_forecast)),
+        open_views_(std::move(open_views)) {}
 
   consensus::AckForecast forecast_;
-  std::vector<OpenView> open_views_;  // Oldest first, and never empty.
+  consensus::AckForecast write_forecast_;  // Its delays last until a new write is acknowledged too.
+  std::vector<OpenView> open_views_;       // Oldest first, and never empty.
 };
 
 }  // namespace sitelog::admin

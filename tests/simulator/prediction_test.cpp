@@ -136,8 +136,14 @@ TEST_P(PredictionTest, PredictionsMatchTheOutcomeOfStoppingAStandby) {
   run_for(50ms);
   const bool do_writes_continue = wait_for_new_write(is_stop_approved ? kMaxPause : kMinPause);
   EXPECT_EQ(is_stop_approved, do_writes_continue);
-  EXPECT_EQ(is_removal_approved, do_writes_continue);
   const admin::Json& stall_ms = status.at("expected_stall_ms");
+  // Only a pause between kMinPause and kMaxPause makes both verdicts right, and status must predict it.
+  if (is_removal_approved && !is_stop_approved && !do_writes_continue) {
+    EXPECT_TRUE(stall_ms.is_number() && stall_ms < to_milliseconds(kMaxPause));
+    EXPECT_TRUE(wait_for_new_write(kMaxPause - kMinPause));
+  } else {
+    EXPECT_EQ(is_removal_approved, do_writes_continue);
+  }
   if (!do_writes_continue) {
     EXPECT_EQ(status.at("failures_until_writes_stop"), 1);
     EXPECT_TRUE(stall_ms.is_null() || stall_ms > to_milliseconds(kMinPause));

@@ -160,7 +160,7 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
   for (std::size_t index = 0; index < state.membership->size(); ++index) {
     if (index == outlook->get_primary_index()) continue;
     const auto delay =
-        forecast.estimate_stall(state.get_reachable_nodes() & counted_nodes & ~rule::make_node_set(index));
+        outlook->estimate_stall(state.get_reachable_nodes() & counted_nodes & ~rule::make_node_set(index));
     stall = std::max(stall, delay.value_or(Duration{}));
     if (!delay) irreplaceable_nodes |= rule::make_node_set(index);
   }

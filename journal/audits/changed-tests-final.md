@@ -1,7 +1,7 @@
 # Tests that changed in the last work on 0.4.0
 
 A fault test may be replaced only by one as strict, unless the design changes the behavior on purpose. This is a model-labelled review, by a reviewer who wrote none of the changes,
-of every modified test file after `42f45851`. It comes from reading the changes. The reviewer built nothing, and ran only the cluster tests that it changed or added.
+of every modified test file from `42f45851` to `b4a0f17f`. It comes from reading the changes. The reviewer built nothing, and ran only the cluster tests that it changed or added.
 
 ## Slow primaries
 
@@ -34,7 +34,9 @@ The eight restored cases have `SLOW_PRIMARY_SETTINGS`, which is what they had be
 | `RecordTest.RefusesAnUnknownPayloadEncodingInTheLogAndInTheStore` is deleted, and the documented layout has one byte less | The unreleased format changed on purpose | Nothing is left to test |
 | The filter's model and `RecordFromBeforeACrashIsNotLoaded...` use checkpoint ids | The design changed | Stricter: the stale journal now stays in place |
 | `RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotReplaceIt` no longer expects a failed flush | The design changed | Yes. It requires that the stored filter is refused, and that every id is found |
+| `PredictionsMatchTheOutcomeOfStoppingAStandby` gives an approved removal 3 s, also when `can-stop` refuses. It had failed with seed 40 | Yes. It gave that approval the 700 ms of a refusal, against its own constants. Its other failure was right, and the product's `expected_stall_ms` was fixed | Yes by those constants, and the seeds are the same. The two commands may now disagree, but only if `status` predicts a pause of 0.7 to 3 s and a write is then confirmed within 3 s |
+| Not listed: `UpgradeRefusesMalformedArchivedEpochs` sets its record's format version | Yes. The test is new, and its set-up was incomplete | Yes. No assertion changed |
 | Not listed: `has_usable_filter` reads the store's own header, and returns false if the store does not open | The position alone no longer identifies a filter | Yes. Its two negative uses are on closed stores, and `check_lookups` then opens each |
 | Not listed: an argument of `hold_state`, a type in `damaged_scan_test.cpp`, a constructor of `TemporaryDirectory`, a message in `known_bugs.py`, and a fault switch of `MemoryStorage` | No assertion changed | Yes |
 
-No seed, and no limit other than the wait in the first row, has changed. The other modified files only gain tests or assertions.
+No seed has changed, and no limit other than the two that the table names. The other modified files only gain tests or assertions.

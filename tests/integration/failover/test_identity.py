@@ -65,14 +65,17 @@ def test_swapped_directories_do_not_open(cluster):
 
 
 def test_committed_log_outlives_a_history_that_voids_it(cluster):
-    """dr1's log is rolled back at a reboot, and `main` is wrongly stated as destroyed."""
+    """dr1's disk is rolled back at a reboot, and `main` is wrongly stated as destroyed."""
     cluster.pause_processes("dr1")
     shutil.copytree(cluster.directory / "dr1/log", cluster.directory / "old-log")
+    # A later state can have a view that reveals the commit, and the recovery then rightly waits.
+    shutil.copy(cluster.directory / "dr1/state", cluster.directory / "old-state")
     cluster.resume_processes("dr1")
     cluster.wait_until_healthy()
     confirm_unobserved_write(cluster)
     cluster.cut_power("dr1")
     swap_paths(cluster.directory / "dr1/log", cluster.directory / "old-log")
+    swap_paths(cluster.directory / "dr1/state", cluster.directory / "old-state")
     shutil.rmtree(cluster.directory / "dr1/store")
     cluster.wipe_processes(*ETCD_MEMBERS)
     cluster.start_processes(*ETCD_MEMBERS, *MONITORS, *DR_NODES)

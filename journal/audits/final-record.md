@@ -51,21 +51,42 @@ In runs with *volumes*, each node has an ext4 image, and a power loss drops its 
 
 ### What I changed in the black box
 
-The driver wraps `tests/blackbox`. It needs NumPy and is not in the repository.
+The driver wraps `tests/blackbox`. It needs NumPy and is not in the repository. Nobody else has reviewed these changes.
 
 | Change | Reason |
 |---|---|
 | Seven scenarios with SIGTERM: the primary, its site, the gateway, a rolling restart, and a handover during a cut, a standby's failure or the site's destruction | The black box had none |
+| A scenario in which one location loses its newest objects | The refill of such a location is new |
+| `promote_with_damaged_store` makes a backup read the store after a deleted blob file too | See the third finding |
+| Commands may take 400 s instead of 120 | `verify` and `restore` read up to 30 million transfers. No promise limits them |
 | Log consumers hash whole spans. One that is 128 MiB behind skips ahead, and its second pass reads only the last 43 MiB | They could not follow the load. `sitelog verify` and the bulk readers cover the rest |
-| The `archived_payload` probe follows `LOG.READ` to its last page | It read one page, and failed wrongly when other load lay between two old transfers |
+| The `archived_payload` probe follows `LOG.READ` to its last page, and skips the first transfer after other load | It read one page, and failed wrongly when other load lay between two old transfers |
 | The final reads use eight connections | One connection read about 100 archived payloads a second on a busy machine, and timed out |
 
 ### The checkers can fail
 
 On the record of one run, the mixed checker rejected all 75 edits of `mutations.py`, each under its expected check. The bulk checker rejected 14 edits, one for each of its checks, and noticed a flipped bit in each byte of a log entry.
 
-## Findings
+## Findings before the final runs
 
-| Finding | State |
-|---|---|
-| After failovers in quick succession, `archive verify` reported an intact archive as damaged, because one location lacked the cluster record of an epoch that had lasted under a second. Seen in two runs | Reported |
+Thirteen runs with the bulk load and two of the unchanged black box ran on earlier builds, at 5,000 to 100,000 transfers/s on a shared and overloaded machine. They checked 30 million bulk transfers.
+None lost a write or gave a wrong value. Six of them failed a check:
+
+| Runs | Finding | State |
+|---|---|---|
+| 3 | **`archive verify` called an intact archive damaged** after failovers in quick succession. It demanded the cluster record of every epoch in every location, but an uploader writes only those of its own epochs | Fixed in 62ebbd3f |
+| 1 | **A scan that met a damaged table file answered `ERR`,** where every other read answers `REDIRECT` or `TRYAGAIN` | Fixed in f9a12894. I confirmed the answer to a later page on real processes |
+| 1 | A node does not notice at its start that a blob file is missing, and can become the primary. `verify` found it a minute later, and the node then declared its store corrupt | Left as it is. The scenario in `tests/blackbox` skips its read after a deletion, so it can fail `verify` in the same way |
+| 1 | A trial of the load had only one fault, and so failed `coverage` | No defect |
+
+One of the first three also failed twice through the test's own defects, which [the changes above](#what-i-changed-in-the-black-box) remove. Both are still in `tests/blackbox`.
+
+I read the batched sends, write admission, the unstaged log writes, and the last changes of the store, the archive's refill and the I/O threads, and found no defect. These experiments tried them:
+
+| Code | Experiment | Result |
+|---|---|---|
+| Write admission and the gateway | Twelve connections pipelined up to 600 transfers of 10 bytes to 1 MiB, each spending what its predecessor credited, beside a steady load and batches of 7,500 legs, through seven changes of primary | No error and no overtaking in 90,000 writes |
+| Unstaged writes, batched sends | Payloads of 8 KiB on volumes, in bursts above 128 MiB/s, with power losses of every node and a destroyed site | 789,000 transfers passed |
+| Checkpoint ids | Checkpoints after every 12 MiB of log, with power losses, rollbacks and damaged filter files | No id was booked twice in 3.7 million transfers and 113,000 retries |
+| Checkpoints of large values | 60,000 `SET`s of 32 KB through four crashes of the primary | All were read back |
+| The refill of a location | Each location in turn lost its newest objects, and the primary crashed within 3 s | Both were refilled, and `archive verify` and a restore passed |

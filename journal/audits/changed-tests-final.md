@@ -40,3 +40,12 @@ The eight restored cases have `SLOW_PRIMARY_SETTINGS`, which is what they had be
 | Not listed: an argument of `hold_state`, a type in `damaged_scan_test.cpp`, a constructor of `TemporaryDirectory`, a message in `known_bugs.py`, and a fault switch of `MemoryStorage` | No assertion changed | Yes |
 
 No seed has changed, and no limit other than the two that the table names. The other modified files only gain tests or assertions.
+
+## Later changes
+
+The tester of [the final record](final-record.md) read these two, and ran neither.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_committed_log_outlives_a_history_that_voids_it` rolls `dr1`'s `state` back together with its log | Yes. It needs a promotion that does not know of the commit, but a view in the newer `state` could reveal it, and the guarantees then require a wait | Yes. No assertion or timeout changed, and the rollback hides more from the recovery |
+| `LastHolderHasNotFailedWhileItServesOtherRequests` is new, with its fix in `receiver.cpp` | No test changed | The fix only postpones the replacement of a stalled request, at most until `kLinkStallTimeout`. It affects no acknowledgement |

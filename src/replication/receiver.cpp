@@ -235,8 +235,12 @@ void Receiver::replace_overdue_request(TimePoint now) {
   const bool is_stalled = silence >= kStallTimeout;
   const Source* other =
       find_best_source(is_stalled ? Source::Role::kFallback : Source::Role::kPreferred, &source, now);
-  const bool is_overdue =
-      other != nullptr && age > kOverdueFactor * estimate_delay(other->holder, request.missing_bytes, now);
+  // Otherwise: a slow holder that alone has this log delivers store files, the request loses its turn in
+  // that holder's queue at each timeout, and the rebuild discards its checkpoint for lack of the log.
+  const bool is_serving = source.holder.sample_time && now - *source.holder.sample_time < kStallTimeout;
+  const bool is_last_holder = is_stalled && is_serving && other != nullptr && other->has_failed;
+  const bool is_overdue = other != nullptr && !is_last_holder &&
+                          age > kOverdueFactor * estimate_delay(other->holder, request.missing_bytes, now);
   if (!is_overdue && silence < kLinkStallTimeout) return;
   // If the link is the limit, the other holder is as slow, and this doubles the time that it gets.
   source.holder.bytes_per_second = compute_rate(request.missing_bytes, 2 * age);

@@ -107,6 +107,24 @@ TEST_F(ReceiverTest, LogIsTrimmedOnlyIfNoHolderRetainsIt) {
   EXPECT_GT(measure_megabytes_per_second(1s), 5);
 }
 
+TEST_F(ReceiverTest, LastHolderHasNotFailedWhileItServesOtherRequests) {
+  constexpr std::uint64_t kOffset = kGiB;
+  sources_[1].end_offset = kOffset;
+  sources_[2].start_offset = 2 * kOffset;
+  start_copy({{"node1"}}, {1, 1, 1});
+  scheduler_.run_for(1s);
+  Receiver waiting_receiver(nodes_[0].engine, Object{}, kOffset, [] {});
+  waiting_receiver.set_sources({{"node1"}, {"node2"}, /*min_rate=*/80'000'000});
+  waiting_receiver.set_limits(kOffset + kMiB, kOffset + kMiB);
+  for (Duration elapsed{}; elapsed < 3 * kStallTimeout; elapsed += 100ms) {
+    scheduler_.run_for(100ms);
+    ASSERT_FALSE(waiting_receiver.have_all_holders_failed());
+  }
+  nodes_[1].is_stopped = true;
+  scheduler_.run_for(2 * kStallTimeout);
+  EXPECT_TRUE(waiting_receiver.have_all_holders_failed());
+}
+
 TEST_F(ReceiverTest, DamagedBytesAreReportedAndRequestedFromAnotherHolder) {
   start_copy({{"node1"}, {"node2"}}, {10, 10, 10});
   scheduler_.run_for(200ms);

@@ -10,7 +10,7 @@ So it cancelled the request in favor of a holder that had already refused, and t
 **Fix:** a request stays with a holder that is completing other requests, if the best other holder has failed too. The limit is then `kLinkStallTimeout`, as with a single holder.
 `ReceiverTest.LastHolderHasNotFailedWhileItServesOtherRequests` fails without the fix. The simulated test is unchanged.
 
-| | Seeds that discarded a checkpoint this way | Seed 3 returns after |
+| | Seeds whose rebuild reported a failed source | Seed 3 returns after |
 |---|---|---|
 | Before, seeds 3 to 10 | 3, 8 and 9 | 97 s |
 | After, seeds 0 to 3, 7 to 9, and 11 | None | 78 s |

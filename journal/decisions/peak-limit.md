@@ -87,10 +87,30 @@ The core thread ran 83% of the time and never waited for a CPU, so it would be t
 | 2 | 378 to 418 | 18.8 (2%) | Not sampled | 10 to 12 |
 
 The same thread is 77 to 82% busy at this rate, and a backlog drains only at the difference between the peak and the load. So each pause leaves a queue for two to three times its length (calculated).
+No profile was taken at this rate, and the pauses themselves were not traced.
 
 ## Chained wake-ups
 
 The core thread woke only the first blocked write thread, and that one woke the others: 25 lines, with a mailbox in `ThreadGroup`. It halved the preemptions by write threads, to 86 for 68 ms in a second, but the peak did not change.
+
+```cpp
+// IoThread::return_requests calls this instead of wake(). A running thread costs no system call.
+void ThreadGroup::queue_wake(IoThread& thread) {
+  if (!thread.is_blocked()) return thread.wake();
+  thread_local std::vector<IoThread*> threads;
+  threads.push_back(&thread);
+  if (queued_wakes_.push_items(threads)) thread.wake();  // Only if the mailbox was empty.
+}
+
+// IoThread::run_pass calls this directly after its wait for events.
+void ThreadGroup::run_queued_wakes(const IoThread& caller) {
+  thread_local std::vector<IoThread*> threads;
+  queued_wakes_.take_items(threads);
+  for (IoThread* thread : threads) {
+    if (thread != &caller) thread->wake();
+  }
+}
+```
 
 | p99 on machine 3, ms | Without | With |
 |---|---|---|

@@ -94,7 +94,7 @@ std::string format_archive_table(const Json& archives) {
   const auto format_text = [](const Json& text) { return text.is_null() ? "-" : text.get<std::string>(); };
   for (const Json& entry : archives) {
     const Json& checkpoint_time_ms = entry.at("checkpoint_time_ms");
-    const char* const absent_checkpoint = entry.at("error") == "" ? "none" : "unknown";
+    const char* const absent_checkpoint = entry.at("error").get<std::string>().empty() ? "none" : "unknown";
     rows.push_back({entry.at("site"), format_text(entry.at("uploader")), entry.at("end_lsn").dump(),
                     fmt::format("{}, {}", format_lag(entry.at("lag_ms")),
                                 format_rounded_byte_count(entry.at("lag_bytes"))),

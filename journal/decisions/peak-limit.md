@@ -118,4 +118,4 @@ void ThreadGroup::run_queued_wakes(const IoThread& caller) {
 | 150,000/s | 7.8 | 7.1 |
 | 150,000/s with TLS on 10,000 connections | 13.8 | 14.7 |
 
-**It is not in 0.4.0.** These runs came after the last date for changes, and the variant ran second in each pair.
+**It is not in 0.4.0.** The variant ran second in each pair, so the gain is unproved, and no time was left to repeat the runs. Commit c87e0196 has it, and the next commit removes it.

@@ -12,8 +12,8 @@
 namespace sitelog::frontend {
 
 // Level-triggered epoll with a wake-up call. A readable socket costs one read, whereas Asio's edge-triggered
-// reactor adds a read that fails or an epoll_ctl (journal/decisions/client-path.md). Only wake and
-// is_blocked are thread-safe.
+// reactor adds a read that fails or an epoll_ctl (journal/decisions/client-path.md). Only wake is
+// thread-safe.
 class Poller {
  public:
   using Tag = std::uint64_t;  // An event has it in `data.u64`.
@@ -38,7 +38,6 @@ class Poller {
 
   // Makes a system call only if the thread is blocked in wait_for_events.
   void wake();
-  bool is_blocked() const { return state_ == State::kBlocked; }
 
  private:
   enum class State : std::uint8_t { kRunning, kBlocked, kWoken };

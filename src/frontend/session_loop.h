@@ -43,7 +43,6 @@ class SessionLoop {
   // ---- Any thread ----
 
   void wake() { poller_.wake(); }
-  bool is_blocked() const { return poller_.is_blocked(); }
   void post_task(std::function<void()> task) {
     std::vector<std::function<void()>> tasks;
     tasks.push_back(std::move(task));

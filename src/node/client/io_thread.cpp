@@ -103,7 +103,7 @@ void IoThread::reassign_excess_sessions() {
 }
 
 void IoThread::return_requests(std::vector<Request*>& requests) {
-  if (returned_requests_.push_items(requests)) groups_[role_].queue_wake(*this);
+  if (returned_requests_.push_items(requests)) wake();
 }
 
 void IoThread::notify_barrier_completed() {
@@ -190,7 +190,6 @@ void IoThread::count_reply(const Request& request) {
 
 void IoThread::run_pass() {
   const std::span<const epoll_event> events = wait_for_events(publish_waits());
-  groups_[role_].run_queued_wakes(*this);
   const unsigned old_thread_count = std::exchange(used_thread_count_, groups_[role_].get_used_count());
   if (used_thread_count_ > old_thread_count && role_ != ThreadRole::kHandshake) reassign_excess_sessions();
   publish_usage();

@@ -21,22 +21,6 @@ void ThreadGroup::wake_threads() const {
   for (IoThread* thread : threads_) thread->notify_state_changed();
 }
 
-// A running thread costs no system call, and would wake the others only after its pass.
-void ThreadGroup::queue_wake(IoThread& thread) {
-  if (!thread.is_blocked()) return thread.wake();
-  thread_local std::vector<IoThread*> threads;
-  threads.push_back(&thread);
-  if (queued_wakes_.push_items(threads)) thread.wake();
-}
-
-void ThreadGroup::run_queued_wakes(const IoThread& caller) {
-  thread_local std::vector<IoThread*> threads;
-  queued_wakes_.take_items(threads);
-  for (IoThread* thread : threads) {
-    if (thread != &caller) thread->wake();
-  }
-}
-
 bool ThreadGroup::is_overloaded() const {
   return std::cmp_greater(request_bytes_.load(), kMaxTotalRequestBytes);
 }

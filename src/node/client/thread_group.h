@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "frontend/mailbox.h"
 #include "node/client/session_balancer.h"
 #include "node/client/thread_scaler.h"
 
@@ -52,11 +51,6 @@ class ThreadGroup {
   void add_buffer_bytes(std::ptrdiff_t byte_count) { buffer_bytes_ += byte_count; }
   bool has_too_many_buffers() const;
   void wake_threads() const;
-  // Like thread.wake(), but a series of calls makes only one system call: the first thread wakes the others.
-  // See journal/decisions/peak-limit.md.
-  void queue_wake(IoThread& thread);
-  // Each thread of the group must call it between its wait for events and the work of that pass.
-  void run_queued_wakes(const IoThread& caller);
   // Data commands get BUSY.
   bool is_overloaded() const;
   // Half of the memory for requests is in use.
@@ -69,7 +63,6 @@ class ThreadGroup {
   const unsigned thread_count_;
   ThreadScaler scaler_;
   SessionBalancer balancer_{thread_count_};
-  alignas(64) frontend::Mailbox<IoThread*> queued_wakes_;
   alignas(64) std::atomic<std::ptrdiff_t> request_bytes_ = 0;
   std::atomic<std::ptrdiff_t> active_session_count_ = 0;
   std::atomic<std::ptrdiff_t> buffer_bytes_ = 0;

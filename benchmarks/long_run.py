@@ -221,10 +221,10 @@ class LongRun:
             "steal_seconds": round(read_steal_seconds())})
         if memory_bytes > self.arguments.max_memory_gigabytes * GB:
             raise LimitError(f"the nodes' memory and data take {memory_bytes} bytes")
-        # The last checkpoint adds a store to each location.
-        archive_bytes += len(SITES) * max(node["store_bytes"] for node in nodes.values())
+        # The last checkpoint and that of the restored cluster each add a store to each location.
+        archive_bytes += 2 * len(SITES) * max(node["store_bytes"] for node in nodes.values())
         if archive_bytes > self.arguments.max_archive_gigabytes * GB:
-            raise LimitError(f"the archives would take {archive_bytes} bytes with a checkpoint")
+            raise LimitError(f"the archives would take {archive_bytes} bytes with their checkpoints")
 
     def supervise_generator(self, generator: subprocess.Popen[bytes]) -> float:
         """Sends probes, checks the limits, and returns the seconds for which it paused the generator."""
@@ -433,7 +433,7 @@ def main() -> int:
     parser.add_argument("--link", action="store_true", help="Emulate a round trip of 4 ms between the sites")
     parser.add_argument("--max-memory-gigabytes", type=float, default=40,
                         help="Exit when the nodes' resident memory and --dir exceed this")
-    parser.add_argument("--max-archive-gigabytes", type=float, default=25,
+    parser.add_argument("--max-archive-gigabytes", type=float, default=40,
                         help="Exit before the archives exceed this")
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)

@@ -1,54 +1,65 @@
-# The state of 0.4.0 after the work on throughput and the archive
+# The state of 0.4.0 at its release
 
-[The previous state](state-after-silent-failures.md) followed the work on silent failures. [The results](../measurements/results-throughput.md) have the measured figures beside their targets.
-The three branches that it lists were lost before they were merged, so the store, the site's return and the archive were built again from their designs.
+[The previous state](state-after-throughput.md) followed the work on throughput and the archive. [The final results](../measurements/results-final.md) have every target beside its runs and its limit,
+and [the known issues](../../docs/known-issues.md) list the open bugs.
 
-## What is built
+## The goals
 
-| Subject | State | Independent test |
-|---|---|---|
-| Throughput | [Prepared transfers](../decisions/batched-executor.md), [batched replication and unstaged writes](../decisions/batched-replication.md), [burst credit and stable I/O threads](../decisions/io-thread-costs.md), [compression](../decisions/payload-compression.md) | The executor and compression: [yes](store-and-site-return.md). Unstaged writes were read, not tried. Batched sends and admission: only the existing suites |
-| Store | [Checkpoints merged in memory, and partitions that are written once](../decisions/store-partitions.md) | [Yes](store-and-site-return.md) |
-| Archive | [A site's return](../decisions/site-return.md), [upload, trimming and reads](../decisions/archive.md), [restore to a time](../decisions/restore-to-a-time.md), and archive faults in the black box | [Yes](archive.md), at up to 90 MB and 2,000 transfers/s |
-| Operations | [Feature levels and the handover on SIGTERM](../decisions/feature-levels.md); [host checks, spellings and `host-files`](../decisions/host-maintenance.md); runbooks for a drill and a bad batch | [Yes](operations.md) |
+| Goal | Result |
+|---|---|
+| No transfer waits over 1 s when the primary goes silent at 150,000/s | Met: at most 0.45 s. On separate machines at 40,000/s, 0.61 s |
+| 150,000/s at a p99 of 10 ms | Met on 64 connections without TLS: 7.5 to 8.5 ms. **Missed with TLS on 10,000 connections:** 13 to 23 ms, and 30 to 124 ms with 20 million accounts |
+| 300,000/s at a p99 of 10 ms | 8.2 to 9.9 ms on one host, and **up to 19 ms** on others |
+| A peak of 600,000/s | **Missed:** 460,000 to 482,000/s. [The primary's core thread is the limit](../decisions/peak-limit.md) |
+| Twice the best peer | About twice Kafka's recorded peak, which is the best with payloads; Kafka was not run again. **Kafka needs less CPU:** 42,000/s for each core against 26,000 |
+| Ten years on a bounded disk | The log is bounded, and [3 TB ran](../measurements/three-terabytes.md). **The store is not bounded** |
+| No planned stop | A rolling upgrade at 150,000/s had waits of 173 and 256 ms; a third run gave no result |
 
-## Not built
+## The last checks
 
-- `id_retention`, with its run of 1.5 billion ids. The partition format allows it.
-- The run of 3 TB. It needs a payload kind in `bench` that compresses a hundredfold, and a script.
-- Golden-byte tests of the formats, which should follow the last change of a format.
-- The manual's rewrite for incidents, `docs/known-issues.md`, and the trial by a new reader.
-- Any run of this code on separate machines, on Intel, or with 100 and 500 million accounts.
+| Check | Result |
+|---|---|
+| A recorded history under faults | [The final record](final-record.md) |
+| Real power losses of the primary, each site and all nodes | [Nothing lost](../measurements/separate-machines-0.4.0.md#the-final-check), once each |
+| Outside assumptions | [Five mismatches](assumptions-0.4.0.md): three fixed in the code, and two in the manual |
+| Fuzzers | 14 targets; [one crash](../bugs/malformed-epoch-archive-crashes-reader.md), fixed. Two targets ran only a few thousand inputs, and the trim record has none |
+| The manual | [Three new readers](new-reader.md). The first took a wrong step, the second had to guess, and the third took none but guessed twice. Each trial changed the manual |
+| Formats | [Golden bytes](../decisions/golden-bytes.md) seal feature level 1. Clusters and backups of 0.1.0, 0.2.0 and 0.3.0 open |
+| The package | Unpacked outside the checkout, it ran the main job. That build had no link-time optimization, and `postinst` did not run |
 
 ## What is open, in order
 
-1. **No restore after `archive skip`** of a damaged payload; see [the bug](../bugs/skipped-frame-blocks-checkpoints.md). A manifest must be able to list lost payloads. The same command would serve a backfill whose last copy is gone.
-2. **[Five regressions](../measurements/results-throughput.md#regressions).** The stalls of large `SET`s [are fixed](../decisions/large-values.md#stalls-at-checkpoints), and their rate is a tenth below 0.3.0's.
-   `AFTER` reads on a new cluster see disconnects, without a known cause, and a backup takes a sixth longer. The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
-   The new primary serves as early as before; the extra 40 ms lie between that and its first confirmation. The suspects are burst credit and batched sends, and for the cores, I/O threads that now stay in use for longer.
-3. **The peak.** The core thread is no longer the limit: without payloads, six nodes confirm over a million transfers/s. With 2 KB, the I/O threads need 7 to 9 µs a transfer, and each standby 5 µs, of which tmpfs is a quarter.
-   With frames of 1 MiB a standby fell 1 GiB behind at the peak, and once by 667 MiB with the default. The cause is unknown.
-4. **TLS on 10,000 connections.** Half of the write threads' time is the kernel's TCP, and a quarter OpenSSL. [A record layer of our own](../decisions/tls-records.md) helped and was removed. Between peers, a read on the core thread still waits for a concurrent write's encryption.
-5. **Many accounts.** Merges still cost each replica 4 to 5.5 µs a transfer. `kResidentAccountMerges` is untuned. At 100,000/s, the p99 spiked to 33 ms in second 16, probably at the first checkpoint.
-6. **Overload** with 32 requests in flight on each connection confirmed 63 to 81% of the peak, against 90%, on a noisy host and without a control run.
-7. **The ledger's figures,** from one run each: history costs 31 to 35% of the higher peak (30%); a million expiries add 1.7 ms to p99 (1 ms); the slowest page of recent history took 23 ms (10).
-8. **The archive's limits:** a stale copy of a location keeps its id and counts as complete until `archive verify` runs; a damaged local segment is not repaired from the archive; checkpoints upload without a rate limit; a hung directory blocks a node's shutdown; Amazon's S3 is untested.
-9. **While the primary lacks an old payload,** a gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC` of it.
-10. **Lines.** `consensus/`, `log/` and `node/` have about 26,700, against the 23,538 that they were meant to fall below.
-11. The lead that could book twice [is closed](../decisions/store-partitions.md#checkpoint-ids).
-12. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
-13. **CI** takes about 35 minutes, against 30. Under heavy CPU contention the monitors rightly replace a slow primary, which fails tests that assume `main1`; the test clusters cannot turn that off.
-    A new node grows by 5 MB during its first 200 writes, for a reason that was not found.
+1. **After a rollback of every archive location past trimmed log, [archiving does not resume](../bugs/lost-object-blocks-fill.md).** It is reported, and backups work. A fix needs a gap below the head of the hash chain.
+2. **Two failovers that hang:** [etcd's leader without large packets](../bugs/etcd-leader-without-large-packets.md), and [a recovered tail in one site](../bugs/recovered-tail-in-one-site-blocks-failover.md). Each has a remedy, and neither has a fix or an accepted proof.
+3. **`id_retention` is not built,** nor is its run of 1.5 billion ids. The partitions allow it. Until then, a rebuild takes longer as the cluster ages: 9 s at 0.3 TB, and 23 s at 3 TB.
+4. **TLS on many connections.** On one machine, the generator and the nodes compete for cores. The separate machines' network ends near 80,000/s, so neither setting can show the product's own limit.
+5. **The peak.** The next steps are in [the experiments](../decisions/peak-limit.md): chained wake-ups, and less work for each transfer on the core thread.
+6. **Lines.** `consensus/`, `log/` and `node/` have about 26,800, against the 23,538 that they were meant to fall below. No limit explains that; nobody did the work.
+7. The smaller [known issues](../../docs/known-issues.md). Seven of them have no test; [the leads](leads.md) say why for five. The other two are the slowed pipelines and the clients that starve in an overload.
 
-## Seen once
+## Not run
 
-- Two processes of different new clusters, a node and a gateway, ended without a log line within the same 2 s of a test run. Others were cleaning up their processes on that machine, whose process ids wrap at 32,768, so a stray signal is likely. That is not proved.
-- Black-box seed 3301 failed `slow_primary` and `needless_switchover`, without a violation of data, at a load of up to 290. Its record was not kept.
-- `verify` of a restored cluster with blob files took over 180 s for 280 MB on the same overloaded machine.
+- Intel, Amazon S3, systemd itself, a real reboot, and a fresh machine for `make demo` and `make test`.
+- 20,000 new simulator seeds on the final code. They last passed on bf29ea59; later changes had a few hundred each, beside those of `make test`.
+- A second run with 100 or 500 million accounts, and the p99 at 3 TB on a quiet machine.
+
+## Flaky tests
+
+Flaky tests failed CI twice before this work. Four causes were found, and each was a wrong assumption of a test. [A review](changed-tests-final.md) checked the replacements.
+
+| Assumption | What the product rightly did instead |
+|---|---|
+| `main1` stays the primary | Replaced it when other tests made it slow. Test clusters now set `replace_slow_primary = false`, unless the test is about that |
+| Only the stopped standby lags, and a standby replays at once | Paced a second standby's catch-up, and redirected a read |
+| The stores have applied a frame that every log holds | Waited for an intact copy when the test damaged all of them |
+| The primary issues no view in the moment before it is killed | Waited, because a saved view revealed the lost commit |
+
+Running the whole suite at a load average of 100 found more of them than repeating single tests did.
 
 ## What the work taught
 
-- **Merge as you go.** Every step went to one integration branch within minutes, and nothing was lost this time.
-- **Builds at the lowest priority starve** behind test clusters when the host takes half the CPU time: one took 15 minutes, against 3 to 4 at normal priority. Testers now use one shared binary.
-- **Run the directed simulations before pushing a change of routing.** Thousands of random seeds passed while 17 directed cases and two unit tests failed, and two of those were real bugs.
-- **Reading found more than faults did.** Independent readers found a backup that could not be restored, a filter that could hide an id, and a restore that would have downloaded the whole archive.
+- **One byte shifts every simulated schedule.** Removing a byte from the payload table failed two directed simulations, and both were real bugs: [a rebuild that could starve](../bugs/slow-holder-loses-log-request.md) and [a wrong estimate](../bugs/expected-stall-omits-round-trip.md).
+  Restoring the byte would have passed both. So the directed cases cover fewer schedules than they seem to, and deserve occasional runs with other seeds.
+- **CPU time alone hides a limit.** The core thread looked 75% busy, and spent the rest waiting for a core.
+- **A long run finds rates that no test reaches.** Trimming freed at most 760 MB/s, and only the 3 TB run wrote faster.
+- **Each new reader found what the previous one had read past,** including a check that passed with a broken bucket.

@@ -1,7 +1,17 @@
 # The final record of 0.4.0
 
 A model-labelled test by a tester who wrote none of sitelog. It lists what the brief and the manual promise, records what clients send and
-get back while nodes fail under load, and checks that record against each promise. **This is a draft: the runs on the release's binary are still to come.**
+get back while nodes fail under load, and checks that record against each promise.
+
+## Result
+
+Nine runs of build f0ad0a33 recorded **25 minutes, 102 million confirmed transfers and 1.6 million other operations, through 365 faults and operator commands and 125 epochs.**
+In all that was checked, no confirmed write was lost, none was booked twice, and no reply was wrong. The longest time without a write, while writes were promised, was 10.1 s against the limit of 30.
+
+- **The target of 150,000 transfers/s was missed.** Eight runs offered it. The best confirmed a mean of 116,000/s, and all nine a mean of 68,000/s, outages included.
+- **Four runs failed a check, each through a defect of the test.** [The runs](#the-final-runs) say what that left unchecked.
+- Two defects were found and fixed before these runs. One about speed, [the guaranteed rate](#deep-pipelines-get-less-than-the-guaranteed-rate), is open.
+- When this was written, `src/` differed from that build in one expression of the output of `archive status`.
 
 ## The promises
 
@@ -65,7 +75,69 @@ The driver wraps `tests/blackbox`. It needs NumPy and is not in the repository. 
 
 ### The checkers can fail
 
-On the record of one run, the mixed checker rejected all 75 edits of `mutations.py`, each under its expected check. The bulk checker rejected 14 edits, one for each of its checks, and noticed a flipped bit in each byte of a log entry.
+On the record of an early run, the mixed checker rejected all 75 edits of `mutations.py`, each under its expected check. The bulk checker rejected 14 edits, one for each of its checks, on that record and on that of run 4, and noticed a flipped bit in each byte of a log entry.
+
+## The final runs
+
+The runs had 24 of the machine's 32 cores, and shared six of those with builds and simulations. Each run was also checked on them while the next had the load. The load average was 70 to 145, and CPU steal 3 to 41%.
+The bulk load offered 150,000 transfers/s with payloads of 64 bytes, except in run 4, which offered 100,000/s with 1,856 bytes. `sitelog bench` offered 2,000 payments/s.
+Runs 1 to 7 and 9 had TLS and an archive on two S3 servers. The seed of run `n` is 3700 + `n`, except that run 9 repeats run 2.
+
+| Run | Faults | Seconds | Bulk transfers, millions | Mean rate | Mixed operations | Faults and commands | Epochs | Longest promised gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | SIGTERM, a rolling restart, crashes and pauses of primaries and the gateway | 180 | 21.0 | 116,000 | 215,000 | 50 | 25 | 4.6 | Failed: (a) |
+| 2 | On volumes: reboots, rollbacks, a cut segment, `attest` and `store rebuild` | 181 | 10.8 | 59,000 | 174,000 | 72 | 13 | 1.7 | Failed: (a), (b) |
+| 3 | Partial and one-way cuts, lost large packets, silent power loss, hung and slow disks, an isolated site; three acknowledgement levels | 177 | 15.0 | 84,000 | 163,000 | 68 | 15 | 10.1 | Failed: (a) |
+| 4 | 2 KB transfers on volumes: reboots, SIGTERM, a pause, a wiped node | 111 | 2.9 | 26,000 | 138,000 | 27 | 9 | 0.6 | Passed |
+| 5 | On volumes, with `site_loss_rule`: a site is destroyed five times | 174 | 12.8 | 73,000 | 219,000 | 27 | 12 | 9.9 | Passed |
+| 6 | A hung location, crashes between an upload and its trimming, a rolled-back location | 250 | 21.9 | 88,000 | 277,000 | 7 | 7 | 0.7 | Passed |
+| 7 | On volumes: a damaged log, id filter and table file, full disks, interrupted rebuilds | 127 | 6.1 | 48,000 | 111,000 | 28 | 8 | 0.3 | Failed: (c) |
+| 8 | A backup and its restore, random faults with operator commands, a crash of everything | 120 | 4.7 | 38,000 | 150,000 | 29 | 24 | 1.4 | Passed |
+| 9 | As run 2, but it ended before `store rebuild` | 186 | 6.6 | 35,000 | 198,000 | 57 | 12 | 2.4 | Passed |
+
+| Failure | Cause | What it left unchecked |
+|---|---|---|
+| (a) `recorder` | The mixed clients' final reads timed out. They read about 400 archived payloads a second through the test's S3 server, which is one Python process | Most reads of each id on each node after the run. Every recorded operation passed, and so did `verify`, the restore and, in runs 1 and 3, the bulk balances on all six nodes |
+| (b) The bulk checks | `store rebuild` starts an epoch of 41 bits, which overflowed a field of my recorder. It then asked for the log at positions that never existed | The log entries of the last 3.1 million bulk transfers, and the final balances. The first 7.7 million passed when I checked them alone, and every confirmed position lies inside its epoch. The mixed operations passed throughout |
+| (c) `cluster_command` | My plan isolated a node in a cluster that has no links inside its sites, and the command refused | The last two scenarios, `archive verify` and the restore. Everything recorded passed |
+
+A tenth run of 28 s at 20,000/s, which no total includes, had a `store rebuild` and a forced promotion with the corrected recorder. It passed.
+
+I changed the test while these runs were in progress. From run 4 on, the final reads had 200 s instead of 40, and covered every id of unknown outcome but only a tenth of the others. The bulk load also paused when the reference log lagged.
+Pauses for that, or for lack of memory, took 21 s in all. From run 7 on, `replication.guaranteed_rate` was 4 GiB, for the reason below.
+
+| In the nine runs | Count |
+|---|---|
+| Bulk attempts, each recorded | 126,029,951 |
+| Bulk transfers confirmed; compared with the log; confirmed through the gateway | 101,887,507; 98.8 million; 45,379,642 |
+| Retries of confirmed ids that were confirmed again | 4,738,707 |
+| Ids that were only ever refused, and must be absent; ids that are logged without a confirmation | 157,283; 121,130 |
+| Bulk attempts in the five periods in which the rule was certainly unmet | 50,400 |
+| Mixed operations; through the gateway | 1,646,127; 364,790 |
+| Of those: `AFTER` reads; linearizable reads; reservation writes; late settlements | 395,218; 365,968; 85,139; 39,040 |
+| Payments that only `sitelog bench` checked, which are 2% of the load | 2,280,000 |
+| Power losses; kills; link faults; pauses; SIGTERMs; wipes; isolations | 122; 61; 50; 49; 21; 12; 5 |
+| Slow, hung or full disks; damaged files; rollbacks of disks; faults of a location | 6; 5; 4; 2 |
+| Restores from an archive; from a backup | 7; 1 |
+
+A command that names a site or a group counts once. The verdicts are against the promises alone: with several overloaded clusters on one machine, these runs measure no speed.
+
+### Deep pipelines get less than the guaranteed rate
+
+[The manual](../../docs/clients.md#sharing-a-node) said that a node does not slow deep pipelines while the whole load is below `replication.guaranteed_rate`, which is 100 MiB/s of log.
+In run 6, the pipelines were held near 95,000 transfers/s, or 22 MB/s of log. They waited 380 ms while single transfers took 35 ms. Run 4 was held near 57 MB/s. With the key at 4 GiB, both kinds waited about equally long, on a slower machine.
+
+By reading, `WriteAdmission` guarantees 1.5 times that rate in *request* bytes, and even a tiny transfer counts as about 1 KB. It also converts the rate to a window with the baseline latency instead of the current one.
+So the statement holds only for transfers of about 2 KB at the usual latency. I made no controlled experiment. The code is unchanged; the manual now states that limit, and lists it as a known issue.
+This and the shared machine are the likely reasons for the missed rate.
+
+## Not covered
+
+- The brief's 2 KB transfers above 28,000/s, any load near the peak, and databases beyond 22 million transfers.
+- Separate machines, real disks, torn sectors, failing syncs and wrong clocks. The S3 server is the test's own.
+- On the final build: an outage of both locations, a slow location, a damaged archived object, and a forced promotion under the full load. Only 96 reads of old payloads were probed directly.
+- Payload expiry and compression, `archive skip`, a restore to a time, upgrades between releases, `ACCOUNT.HISTORY`, `TRANSFER.RETURN`, currencies, blocks and RESP3.
+- More than one gateway, more than about 100 connections of the bulk load, and two sites without a witness.
 
 ## Findings before the final runs
 

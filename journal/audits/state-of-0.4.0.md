@@ -19,7 +19,7 @@ and [the known issues](../../docs/known-issues.md) list the open bugs.
 
 | Check | Result |
 |---|---|
-| A recorded history under faults | [The final record](final-record.md) |
+| A recorded history under faults | [25 minutes, 102 million transfers and 365 faults and commands](final-record.md) broke no promise. The mean rate was 68,000/s, mostly with small payloads. Four of the nine runs did not finish their checks, through defects of the test |
 | Real power losses of the primary, each site and all nodes | [Nothing lost](../measurements/separate-machines-0.4.0.md#the-final-check), once each |
 | Outside assumptions | [Five mismatches](assumptions-0.4.0.md): three fixed in the code, and two in the manual |
 | Fuzzers | 14 targets; [one crash](../bugs/malformed-epoch-archive-crashes-reader.md), fixed. Two targets ran only a few thousand inputs, and the trim record has none |
@@ -35,7 +35,8 @@ and [the known issues](../../docs/known-issues.md) list the open bugs.
 4. **TLS on many connections.** On one machine, the generator and the nodes compete for cores. The separate machines' network ends near 80,000/s, so neither setting can show the product's own limit.
 5. **The peak.** The next steps are in [the experiments](../decisions/peak-limit.md): chained wake-ups, and less work for each transfer on the core thread.
 6. **Lines.** `consensus/`, `log/` and `node/` have about 26,800, against the 23,538 that they were meant to fall below. No limit explains that; nobody did the work.
-7. The smaller [known issues](../../docs/known-issues.md). Seven of them have no test; [the leads](leads.md) say why for five. The other two are the slowed pipelines and the clients that starve in an overload.
+7. A node does not notice at its start that a blob file is missing. Its first read, the scrubber or `verify` does.
+8. The smaller [known issues](../../docs/known-issues.md). Eight of them have no test; [the leads](leads.md) say why for five. The others are the missing blob file, the slowed pipelines and the clients that starve in an overload.
 
 ## Not run
 

@@ -1,7 +1,7 @@
 # The final results of 0.4.0
 
 **Result:** a silent primary stops confirmations for 0.34 to 0.38 s at 150,000 transfers/s, and no transfer waits longer than 0.45 s. 300,000/s has a p99 under 10 ms. The peak is 1.6 times that of 0.3.0, and 3.5 times that of the first version.
-**The targets for the peak, the cost of a transfer, the p99 with TLS, a slow path and the gateway's cost are missed.** No run had a wrong answer. Misses are bold.
+**The targets for the peak, the cost of a transfer, the p99 with TLS, a slow path through a gateway and the gateway's cost are missed.** No run had a wrong answer. Misses are bold.
 
 ## Setting
 
@@ -147,6 +147,26 @@ An earlier attempt at this table ran out of time in all three runs, and its scri
 | A site's return; 3 TB | | See [the return](../decisions/site-return.md) and [the run](three-terabytes.md) | |
 | A rolling upgrade at 150,000/s: longest wait, ms † | 300 | No result; 256 (25%); 173 (9%). No error | The first run's 30 s of load ended before the upgrade, with about 40% steal just before it |
 
+## Later runs on f0ad0a33
+
+That commit has the last fixes of the product. These runs used two further machines, and fill gaps of the tables above.
+
+| Fault at 150,000/s, through a gateway | Target for the gap | Gap and longest wait, ms |
+|---|---|---|
+| `partial-send-all` | 1,000 | 361, 438 (7%); 371, 465; 376, 425 (3%) |
+| `partial-receive-all` | 1,000 | 773, 830; 764, 811; 779, 833 (3%) |
+| `local-crash`, `-power`, `-drop`, `-disk`, `-send`, `-receive`, and `remote-power`; three runs each | 50 | 3 to 19, and 12 to 34 (up to 21%) |
+| `site-main-3s` | 3,100 | 3,030, 3,057; 3,050, 3,095; 3,012, 3,045 (3%) |
+
+**`path-20` meets its target on direct connections:** a p99 of 8.0, 7.3 and 8.0 ms, alternating with 7.0, 7.3 and 6.3 ms of 0.3.0. Without the bottleneck it was 5.9, 6.3 and 5.9 ms. The runs through a gateway were not repeated.
+
+**The limit of the p99 at 40,000/s is the emulated link.** At only 1,000/s the p99 was 5.21, 5.24 and 5.20 ms, which already misses 5.0. At 40,000/s it was 5.4 to 6.3 ms in six runs. In the three with `time_breakdown.py`,
+the mean commit spent 4.3 ms on the path, 0.14 ms or less in execution and 0.03 ms on disks, and the remote acknowledgement alone had a p99 of 5.4 ms. The primary's core and write threads took 1.5 to 1.7 cores, two thirds of it in the kernel.
+
+**The limit of 100,000 TLS connections is the machine's cores.** A script that read every thread's `schedstat` each second ran beside the load, and took some CPU time itself.
+These runs **did not hold 150,000/s:** they confirmed 101,577, 112,851 and 134,422/s, with a p99 of 4.2, 3.0 and 1.4 s, no error and 1 to 4% steal. 24 to 28 of the 32 cores were busy.
+The busiest thread of the gateways, of the generators and the primary's core thread each ran 37 to 54% of the time, and waited for a core for 38 to 44%. So the earlier runs, which held the rate, had little margin.
+
 ## Seen once
 
 A trial of `gateway_load.py` on 9ff939ca, at 800 transfers/s with a silent primary on a machine with a load average of about 100, had a gap of 10 s and no error. Its logs were not kept.
@@ -156,5 +176,4 @@ Two repetitions on 95922d0a under a similar load had one failover each, and gaps
 
 - Any Intel machine, the peers, and a second run with 100 or 500 million accounts.
 - 0.3.0 with TLS and 20 million accounts, whose one run's output was lost, and 0.3.0 for 30 s.
-- The other ten faults of `failure_gaps.py`; the run's time limit interrupted `local-crash`. [The first pass](failure-gaps-first-pass.md) has one run of most on an earlier commit.
 - The archive, the expiries and the upgrade from 0.3.0 on this commit. `id_retention` is not built.

@@ -36,6 +36,12 @@ def find_single_transfers(history: History) -> list[Operation]:
             if attempt_counts[operation.commands[0][1]] == 1]
 
 
+def find_plain_sets(history: History) -> list[Operation]:
+    """Returns the SETs that write in every state. A lost conditional one can fail other checks instead."""
+    return [write for write in find_results(history, "SET")
+            if len(write.commands[0]) == 3 and write.deadline_ms is None]
+
+
 def find_entry(history: History, position: str) -> LogEntry:
     return next(entry for entry in history.log_entries if entry.position == position)
 
@@ -75,7 +81,7 @@ def lose_confirmed_transfer(history: History) -> None:
 
 @expect_check("no_lost_write")
 def lose_confirmed_key_write(history: History) -> None:
-    history.log_entries.remove(find_entry(history, str(find_results(history, "SET")[-1].session_position)))
+    history.log_entries.remove(find_entry(history, str(find_plain_sets(history)[-1].session_position)))
 
 
 @expect_check("exactly_once")
@@ -85,9 +91,7 @@ def apply_transfer_twice(history: History) -> None:
 
 @expect_check("exactly_once")
 def apply_key_write_twice(history: History) -> None:
-    write = next(write for write in find_results(history, "SET")
-                 if len(write.commands[0]) == 3 and write.deadline_ms is None)
-    append_entry(history, find_entry(history, str(write.session_position)).changes)
+    append_entry(history, find_entry(history, str(find_plain_sets(history)[0].session_position)).changes)
 
 
 def find_reservation_end(history: History, state: str) -> tuple[LogEntry, str]:

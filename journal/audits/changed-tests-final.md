@@ -49,3 +49,12 @@ The tester of [the final record](final-record.md) read these two, and ran neithe
 |---|---|---|
 | `test_committed_log_outlives_a_history_that_voids_it` rolls `dr1`'s `state` back together with its log | Yes. It needs a promotion that does not know of the commit, but a view in the newer `state` could reveal it, and the guarantees then require a wait | Yes. No assertion or timeout changed, and the rollback hides more from the recovery |
 | `LastHolderHasNotFailedWhileItServesOtherRequests` is new, with its fix in `receiver.cpp` | No test changed | The fix only postpones the replacement of a stalled request, at most until `kLinkStallTimeout`. It affects no acknowledgement |
+
+## The last two changes
+
+A second model-labelled reviewer read them. `lose_confirmed_key_write` now removes an unconditional `SET`. The old mutation was wrong, because the checker could reject a lost `SET NX` under other checks, and the new one is as strict.
+
+`golden_test` left the ThreadSanitizer run, because protobuf adds fields to its maps under that sanitizer, and reflection then crashes. That is less strict, and its commit's subject is wrong: the test opens RocksDB, which starts threads.
+`store_test` runs that code under the sanitizer.
+
+By reading, five more mutations depend on the recorded history: both stale reads, `order_write_before_earlier_write`, `confirm_on_old_primary` and `read_write_before_it_was_sent`. They are unchanged, and none failed on twelve new histories.

@@ -46,7 +46,7 @@ and [the known issues](../../docs/known-issues.md) list the open bugs.
 
 ## Flaky tests
 
-Flaky tests failed CI twice before this work. Four causes were found, and each was a wrong assumption of a test. [A review](changed-tests-final.md) checked the replacements.
+Flaky tests failed CI twice before this work. Five causes were found, and each was a wrong assumption of a test. [A review](changed-tests-final.md) checked the replacements.
 
 | Assumption | What the product rightly did instead |
 |---|---|
@@ -54,6 +54,7 @@ Flaky tests failed CI twice before this work. Four causes were found, and each w
 | Only the stopped standby lags, and a standby replays at once | Paced a second standby's catch-up, and redirected a read |
 | The stores have applied a frame that every log holds | Waited for an intact copy when the test damaged all of them |
 | The primary issues no view in the moment before it is killed | Waited, because a saved view revealed the lost commit |
+| The last `SET` of a recorded history has no condition | Confirmed one with `NX`, whose removal the checker rejected under other checks than the expected one |
 
 Running the whole suite at a load average of 100 found more of them than repeating single tests did.
 

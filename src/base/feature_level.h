@@ -12,12 +12,13 @@ namespace sitelog {
 // A set of formats, messages and commands. Each level includes the lower ones. A process reads all that its
 // release knows, and writes only what the level in the cluster record allows.
 enum class FeatureLevel : std::uint32_t {
-  kInitial = 1,  // Release 0.4.0. A cluster record without a level has this one.
+  kInitial = 1,         // Release 0.4.0. A cluster record without a level has this one.
+  kVerifiedCopies = 2,  // Release 0.5.0.
 };
 
 // The range of this source tree. Only get_release() uses them, so that a test program can replace it.
 inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::kInitial;
-inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kInitial;
+inline constexpr FeatureLevel kMaxFeatureLevel = FeatureLevel::kVerifiedCopies;
 
 constexpr std::uint32_t get_number(FeatureLevel level) { return static_cast<std::uint32_t>(level); }
 constexpr std::uint32_t format_as(FeatureLevel level) { return get_number(level); }

@@ -17,7 +17,9 @@ MONITORS = ("monitor1", "monitor2", "monitor3")
 MEMO_RECORD_PREFIX = b"\x7fmemo:"
 GREETING_LINE = "received a Greeting"
 NO_SUCCESSOR_LINE = "no standby has taken over"
-LEVEL_REFUSAL = "the cluster was finalized at feature level 2"
+OLD_LEVEL = 2  # kMaxFeatureLevel.
+NEW_LEVEL = OLD_LEVEL + 1
+LEVEL_REFUSAL = f"the cluster was finalized at feature level {NEW_LEVEL}"
 
 
 def assert_refused(cluster, binary, message, *arguments):
@@ -37,7 +39,7 @@ def assert_memo_refused(cluster, client):
         switch_over(cluster, "main2")
         reply = client.run_command("MEMO.SET", "early")
         assert isinstance(reply, ErrorReply), reply
-        return reply.message.startswith("ERR this MEMO.SET command needs feature level 2")
+        return reply.message.startswith(f"ERR this MEMO.SET command needs feature level {NEW_LEVEL}")
 
     wait_until(is_refused_by_new_primary, "the level refuses the command")
 
@@ -103,7 +105,7 @@ def finalize_upgrade(cluster):
     cluster.binary = NEW_BINARY
     wait_until(lambda: cluster.run_admin_command("upgrade", "finalize", check=False).returncode == 0,
                "the upgrade is finalized", interval=0.2)
-    assert get_upgrade_status(cluster)["feature_level"] == 2
+    assert get_upgrade_status(cluster)["feature_level"] == NEW_LEVEL
 
 
 def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_program):
@@ -127,7 +129,7 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
         cluster.wait_for_status(
             lambda status: list_processes_with_release(status, new_release) == {*new_names, new_gateway},
             "the old command shows the new processes")
-        assert f"{old_release} and {new_release}, at feature level 1" in cluster.run_admin_command(
+        assert f"{old_release} and {new_release}, at feature level {OLD_LEVEL}" in cluster.run_admin_command(
             "status", check=False).stdout
         assert_refused(cluster, NEW_BINARY, f"main4 runs release {old_release}", "upgrade", "finalize")
         assert_refused(cluster, OLD_BINARY, "run that release's command", "upgrade", "finalize")
@@ -174,7 +176,7 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
     cluster = make_cluster("--sites", "main=2,dr=1", "--spare", "main3=main", "--rule", "ANY 1 OF standbys",
                            "--no-gateway", "--archive")
     old_position = create_backup(cluster, OLD_BINARY, source="main2")["position"]
-    assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 1
+    assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == OLD_LEVEL
     assert len(follow_next_steps(cluster)) == 6
     cluster.wait_for_status(lambda status: "upgrade finalize" in (status["next_upgrade_step"] or ""),
                             "the next step is the finalization")

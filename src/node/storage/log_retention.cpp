@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/mutation.h"
+#include "store/model/log_deletion.h"
 
 namespace sitelog::node {
 namespace {
@@ -11,26 +12,28 @@ namespace {
 // What may be removed once `state` is durable.
 class TrimPlan {
  public:
-  TrimPlan(store::StorageState state, Lsn end_lsn, Lsn retain_lsn, RetentionLimits limits)
-      : payload_ranges_(std::move(state.log_payload_ranges)) {
+  TrimPlan(store::StorageState state, Lsn end_lsn, Lsn retain_lsn, RetentionLimits limits) {
     const std::optional<Lsn> hold_lsn = state.archive.hold_lsn;
     const std::uint64_t retained_bytes =
         std::max(hold_lsn ? 0 : limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
     trim_lsn_ = std::min(state.position.lsn, Lsn{end_lsn - Lsn{retained_bytes}});
     // Otherwise: log without live payloads is gone before it is archived, and no restore can pass it.
-    if (hold_lsn && !is_mutated("trim_unarchived_log"))
+    if (is_mutated("trim_unarchived_log")) {
+      state.archive.hold_lsn.reset();
+    } else if (hold_lsn) {
       trim_lsn_ = std::min(trim_lsn_, Lsn{*hold_lsn - Lsn{limits.archived_bytes}});
+    }
+    undeletable_log_ = store::list_undeletable_log(state, {.archived_log = state.archive.ranges});
   }
 
   Lsn get_trim_lsn() const { return trim_lsn_; }
 
   bool should_keep(Lsn start_lsn, Lsn end_lsn) const {
-    const auto range = std::ranges::upper_bound(payload_ranges_, start_lsn, {}, &store::LsnRange::end);
-    return end_lsn > trim_lsn_ || (range != payload_ranges_.end() && range->begin < end_lsn);
+    return end_lsn > trim_lsn_ || overlaps_range(undeletable_log_, {start_lsn, end_lsn});
   }
 
  private:
-  std::vector<store::LsnRange> payload_ranges_;
+  LsnRanges undeletable_log_;
   Lsn trim_lsn_;
 };
 

@@ -6,8 +6,8 @@ CORE_COUNT := $(shell nproc)
 # A compiler process needs up to 1.5 GiB.
 JOB_COUNT ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); \
   print (n < 1 ? 1 : n < $(CORE_COUNT) ? n : $(CORE_COUNT)) }' /proc/meminfo)
-# Each test worker runs a local cluster, which needs about 3 cores.
-TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 3 )))
+# Each test worker runs a local cluster, which mostly waits.
+TEST_WORKER_COUNT ?= $(shell echo $$(( (5 * $(CORE_COUNT) + 4) / 8 )))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
@@ -39,8 +39,9 @@ $(NODE_MODULES)/.package-lock.json: examples/javascript/package-lock.json
 	@scripts/install-packages test
 	npm ci --prefix examples/javascript --ignore-scripts --no-audit --no-fund
 
+# The longest tests come first, so that no worker runs one of them alone at the end.
 cluster-test: build-tests $(NODE_MODULES)/.package-lock.json
-	$(PYTEST) tests/integration tests/blackbox
+	$(PYTEST) --durations=30 tests/blackbox tests/integration/upgrade tests/integration
 
 # Run this before each merge. It lints the files that differ from BASE.
 BASE ?= main

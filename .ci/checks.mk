@@ -1,15 +1,24 @@
 # The checks that .ci/run starts in parallel after the ordinary tests.
-.PHONY: all mutations address thread build-address build-thread
+.PHONY: unit-checks cluster-checks lint mutations builds unit-address unit-thread cluster-address cluster-thread
 unexport MAKEFLAGS
 
-all: thread address
+unit-checks: lint mutations unit-address unit-thread
+cluster-checks: cluster-address cluster-thread
+
+# It has no timeout, so it gets the time that the others leave.
+lint:
+	chrt --idle 0 scripts/lint
+
+# One after the other, because each build sizes its jobs for the whole machine.
+builds:
+	scripts/sanitize address build
+	scripts/sanitize thread build
 
 mutations:
-	nice scripts/check_mutations.py
+	scripts/check_mutations.py
 
-build-address build-thread: build-%:
-	scripts/sanitize $* --build-only
+unit-address unit-thread: unit-%: builds mutations
+	scripts/sanitize $* unit
 
-# These wait for the jobs that fill every core: monitors replace an instrumented primary that lacks CPU.
-address thread: build-thread build-address mutations
-	scripts/sanitize $@
+cluster-address cluster-thread: cluster-%:
+	scripts/sanitize $* cluster

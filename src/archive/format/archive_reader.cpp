@@ -181,14 +181,8 @@ Result<ArchiveReader::IndexPointer> ArchiveReader::load_index(std::size_t locati
   const Result<std::vector<Lsn>> end_lsns = list_log_objects(store, branch, lsn, 1);
   SITELOG_RETURN_IF_ERROR(end_lsns);
   if (end_lsns->empty()) return make_error(ErrorCode::kNotFound, "no object ends after it");
-  const std::string name = format_log_object_name(branch, end_lsns->front());
-  Result<LogObjectIndex> index =
-      store.read_range(name, 0, kMaxLogIndexBytes).and_then([](const SharedBytes& bytes) {
-        return parse_log_object_index(bytes.get_view());
-      });
-  if (!index) return wrap_error(index.error(), "{}", name);
-  if (index->header.branch != branch || index->header.end_lsn != end_lsns->front())
-    return make_error(ErrorCode::kCorruption, "{} has the header of another object", name);
+  Result<LogObjectIndex> index = read_log_object_index(store, branch, end_lsns->front());
+  SITELOG_RETURN_IF_ERROR(index);
   if (index->header.start_lsn > lsn)
     return make_error(ErrorCode::kNotFound, "the next object starts at lsn={}", index->header.start_lsn);
 
@@ -196,6 +190,18 @@ Result<ArchiveReader::IndexPointer> ArchiveReader::load_index(std::size_t locati
   std::map<Lsn, IndexPointer>& cache = states_[location_index].indexes;
   if (cache.size() >= kMaxCachedIndexCount) cache.clear();
   return cache[end_lsns->front()] = std::make_shared<const LogObjectIndex>(std::move(*index));
+}
+
+Result<LogObjectIndex> read_log_object_index(ObjectStore& store, const BranchId& branch, Lsn end_lsn) {
+  const std::string name = format_log_object_name(branch, end_lsn);
+  Result<LogObjectIndex> index =
+      store.read_range(name, 0, kMaxLogIndexBytes).and_then([](const SharedBytes& bytes) {
+        return parse_log_object_index(bytes.get_view());
+      });
+  if (!index) return wrap_error(index.error(), "{}", name);
+  if (index->header.branch != branch || index->header.end_lsn != end_lsn)
+    return make_error(ErrorCode::kCorruption, "{} has the header of another object", name);
+  return index;
 }
 
 Result<std::vector<Lsn>> list_log_objects(ObjectStore& store, const BranchId& branch, Lsn lsn,

@@ -55,6 +55,9 @@ class ArchiveReader {
   std::vector<LocationState> states_;
 };
 
+// Returns the verified header and block index of the object that ends at `end_lsn`.
+Result<LogObjectIndex> read_log_object_index(ObjectStore& store, const BranchId& branch, Lsn end_lsn);
+
 // Returns the end LSNs of the first `max_count` objects of `branch` that end after `lsn`.
 Result<std::vector<Lsn>> list_log_objects(ObjectStore& store, const BranchId& branch, Lsn lsn,
                                           std::size_t max_count);

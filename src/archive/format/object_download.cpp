@@ -6,7 +6,10 @@ namespace sitelog::archive {
 
 void LocationErrors::add_error(const ObjectStore& store, const Error& error) {
   messages_.push_back(fmt::format("{}: {}", store.get_url(), error.message));
-  if (code_ == ErrorCode::kNotFound || error.code == ErrorCode::kUnsupportedVersion) code_ = error.code;
+  // Otherwise: an object that is damaged in one location and unreadable in the other counts as lost.
+  if (code_ == ErrorCode::kNotFound || error.code == ErrorCode::kUnsupportedVersion ||
+      (code_ == ErrorCode::kCorruption && !is_missing_or_damaged(error)))
+    code_ = error.code;
 }
 
 tl::unexpected<Error> LocationErrors::make_merged_error(std::string_view subject) const {

@@ -6,11 +6,16 @@
 
 namespace sitelog::archive {
 
+// Whether `error` is evidence about an object. After any other error, the object may be intact.
+inline bool is_missing_or_damaged(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption;
+}
+
 // Merges the failures of several locations.
 class LocationErrors {
  public:
   void add_error(const ObjectStore& store, const Error& error);
-  // Its code is ErrorCode::kNotFound only if each added one is.
+  // Its code is ErrorCode::kNotFound only if each added one is, and is_missing_or_damaged holds likewise.
   tl::unexpected<Error> make_merged_error(std::string_view subject) const;
 
  private:

@@ -79,6 +79,11 @@ TEST(ArchiveReaderTest, UsesTheOtherLocationOrFails) {
   EXPECT_EQ(get_or_throw(reader.read_bytes(Lsn{}, log.bytes.size())).get_view(), log.bytes);
   log.stores[1]->set_fault(Fault::kOutage);
   EXPECT_EQ(reader.read_bytes(Lsn{}, 1).error().code, ErrorCode::kIo);
+  // The unreadable copy may be intact, so the object counts as damaged only once that copy is known to be
+  // gone.
+  EXPECT_EQ(reader.read_object(altered.get_header().start_lsn).error().code, ErrorCode::kIo);
+  log.stores[1]->set_fault(Fault::kNone);
+  log.stores[1]->remove_object(altered.get_name());
   EXPECT_EQ(reader.read_object(altered.get_header().start_lsn).error().code, ErrorCode::kCorruption);
 }
 

@@ -3,7 +3,11 @@
 #include <random>
 
 #include "archive/format/archive_reader.h"
+#include "archive/format/checkpoint.h"
 #include "archive/format/object_upload.h"
+#include "base/encoding.h"
+#include "copy/lsn_ranges.h"
+#include "env/checksummed_file.h"
 #include "support/faulty_object_store.h"
 
 namespace sitelog::archive {
@@ -39,6 +43,42 @@ struct ArchivedLog {
     chain = object.get_header().compute_chain();
     for (const auto& store : stores) get_or_throw(upload_log_object(*store, object));
     return object;
+  }
+
+  // Stores a cluster record by which epoch 1 wrote all log.
+  void add_record() {
+    consensus::ClusterRecord record;
+    record.set_cluster_id(branch.id.cluster_id);
+    record.set_epoch(1);
+    record.add_history()->set_epoch(1);
+    for (const auto& store : stores) get_or_throw(upload_record(*store, branch.id, record));
+  }
+
+  static std::string format_only_chunk_name(const CheckpointName& name) {
+    return format_chunk_name(name, view_bytes(compute_sha256(format_manifest_name(name))));
+  }
+
+  // Stores a checkpoint with one chunk in one location.
+  CheckpointName add_checkpoint(std::size_t store_index, Lsn lsn, const LsnRanges& required_log) {
+    const CheckpointName name{lsn, 1, branch.id};
+    CheckpointManifest manifest;
+    manifest.set_name(format_manifest_name(name));
+    manifest.set_epoch(1);
+    manifest.set_lsn(lsn.get_offset());
+    if (branch.base_lsn != Lsn{} && !branch.parent)
+      *manifest.mutable_unarchived_ranges() = replication::encode_ranges({{Lsn{}, branch.base_lsn}});
+    *manifest.mutable_required_log() = replication::encode_ranges(required_log);
+    CheckpointFile& file = *manifest.add_files();
+    file.set_path("store/CURRENT");
+    file.add_chunk_hashes(std::string(view_bytes(compute_sha256(manifest.name()))));
+    ObjectStore& store = *stores.at(store_index);
+    get_or_throw(upload_object(store, format_only_chunk_name(name), manifest.name()));
+    get_or_throw(
+        upload_object(store, manifest.name(), env::encode_checksummed_file(1, manifest.SerializeAsString())));
+    return name;
+  }
+  CheckpointName add_checkpoint(std::size_t store_index, Lsn lsn) {
+    return add_checkpoint(store_index, lsn, {{Lsn{lsn - Lsn{1}}, lsn}});
   }
 
   Locations get_locations() const { return {stores.begin(), stores.end()}; }

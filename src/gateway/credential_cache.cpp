@@ -29,6 +29,11 @@ bool CredentialCache::is_pending(std::uint64_t index) const {
   return entry != credentials_.end() && !entry->second.role;
 }
 
+bool CredentialCache::has_role(std::uint64_t index, config::Role role) const {
+  const auto entry = credentials_.find(index);
+  return entry != credentials_.end() && entry->second.role >= role;
+}
+
 void CredentialCache::release_credential(std::uint64_t index) {
   if (is_pending(index) && --credentials_.at(index).waiter_count == 0) remove_credential(index);
 }

@@ -30,6 +30,8 @@ class CredentialCache {
   // Forgets a pending credential that no session waits for any more.
   void release_credential(std::uint64_t index);
   bool is_pending(std::uint64_t index) const;
+  // False once the primary has rejected the credential, or has given it a role below `role`.
+  bool has_role(std::uint64_t index, config::Role role) const;
 
   // Returns true if a pending credential is now accepted. A standby with other password files must not end a
   // login that the primary honors, so only the primary revokes one.

@@ -30,6 +30,9 @@ class Dialer {
   void open_links(std::string address, std::function<void(std::shared_ptr<OpenLinks>)> handler);
   // Asks the next monitor for the members' client addresses. Calls `handler` only if it names them.
   void fetch_members(std::function<void(std::vector<std::string>)> handler);
+  // These two require TLS. The second may run on any thread.
+  void refresh_certificates() { tls_->refresh_certificates(); }
+  bool is_revoked(X509& certificate) const { return tls_->is_revoked(certificate); }
 
  private:
   class Exchange;

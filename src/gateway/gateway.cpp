@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr int kMaxAutomaticThreadCount = 4;
 constexpr Duration kMemberFetchInterval = 1s;
+constexpr Duration kRevocationCheckInterval = 250ms;
 constexpr Duration kDrainCheckInterval = 20ms;
 // Closing a socket with unread input sends a reset, which discards the replies that the client has not read.
 constexpr Duration kFinalReadTimeout = 1s;
@@ -65,6 +66,8 @@ class Gateway::Process {
     std::vector<std::string> addresses;
     for (const config::NodeConfig& node : config.nodes) addresses.push_back(node.client_address);
     set_members(addresses);
+    if (config.tls)
+      revocation_timer_.emplace(io_context_, kRevocationCheckInterval, [this] { close_revoked_links(); });
     spdlog::info("listening on {} with {} threads", listen_address, settings_.thread_count);
   }
 
@@ -123,6 +126,12 @@ class Gateway::Process {
     for (const auto& thread : threads_) thread->set_members(addresses);
   }
 
+  // Otherwise: pings keep the links to a process with a leaked key open, and it gets each client's password.
+  void close_revoked_links() {
+    dialer_.refresh_certificates();
+    for (const auto& thread : threads_) thread->close_revoked_links();
+  }
+
   void admit_connection(net::Stream stream, frontend::ConnectionInfo info) {
     if (!stream.is_tls()) return assign_connection(std::move(stream), std::move(info));
     const auto handshake = std::make_shared<Handshake>(
@@ -173,6 +182,7 @@ class Gateway::Process {
   const std::unique_ptr<asio::thread_pool> handshake_pool_;
   std::vector<std::unique_ptr<IoThread>> threads_;  // The first is the bulk thread.
   net::PeriodicTimer member_timer_;
+  std::optional<net::PeriodicTimer> revocation_timer_;
   std::optional<net::PeriodicTimer> drain_timer_;
   std::size_t next_thread_index_ = 0;
   std::atomic<bool> is_draining_ = false;

@@ -58,6 +58,10 @@ void IoThread::set_members(std::vector<std::string> addresses) {
   post_task([this, member_addresses = std::move(addresses)] { links_.set_members(member_addresses); });
 }
 
+void IoThread::close_revoked_links() {
+  post_task([this] { sockets_.close_revoked_links(); });
+}
+
 void IoThread::start_drain() {
   post_task([this] {
     is_draining_ = true;
@@ -192,6 +196,7 @@ void IoThread::check_session(Session& session) {
   if (session.get_queue().is_stuck(get_time()))
     links_.abandon_node(session.get_queue().get_route()->node_index,
                         "a request has had no reply for hold_timeout");
+  if (session.close_if_login_withdrawn()) schedule_session(session);
   if (session.is_finished()) schedule_session(session);  // Its fence has been answered.
 }
 

@@ -31,6 +31,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
 
   void add_connection(net::Stream stream, frontend::ConnectionInfo info);
   void set_members(std::vector<std::string> addresses);
+  void close_revoked_links();
   // Every session answers the requests that it has parsed, and closes.
   void start_drain();
   Report get_report() const;

@@ -17,9 +17,9 @@ std::optional<ConnectionIds> LinkSockets::adopt_links(std::uint32_t node_index, 
   std::vector<Socket> sockets;
   for (std::size_t lane = 0; lane < link::kLaneCount; ++lane) {
     connection_ids.at(lane) = links.at(lane).connection_id;
-    Socket& added =
-        sockets.emplace_back(Socket{frontend::Connection(std::move(*links.at(lane).stream)),
-                                    dependencies_.first_tag + node_index * link::kLaneCount + lane});
+    Socket& added = sockets.emplace_back(Socket{
+        links.at(lane).stream->get_certificate(), frontend::Connection(std::move(*links.at(lane).stream)),
+        dependencies_.first_tag + node_index * link::kLaneCount + lane});
     added.connection.retain_buffers();
     if (!dependencies_.poller.add_descriptor(added.connection.get_descriptor(), added.awaited_events,
                                              added.tag))
@@ -37,6 +37,16 @@ void LinkSockets::flush_links() {
       if (std::exchange(socket.awaited_events, events) != events)
         dependencies_.poller.set_events(socket.connection.get_descriptor(), events, socket.tag);
     }
+  }
+}
+
+void LinkSockets::close_revoked_links() {
+  const auto is_revoked = [this](const Socket& socket) {
+    return socket.certificate != nullptr && dependencies_.dialer.is_revoked(*socket.certificate);
+  };
+  for (std::uint32_t node_index = 0; node_index < sockets_.size(); ++node_index) {
+    if (std::ranges::any_of(sockets_[node_index], is_revoked))
+      dependencies_.links.abandon_node(node_index, "its certificate is revoked");
   }
 }
 

@@ -26,6 +26,8 @@ class LinkSockets final : public LinkTransport {
   void handle_event(frontend::Poller::Tag tag);
   // Sends the frames that have accumulated since the last call.
   void flush_links();
+  // Abandons each node that presented a certificate which the loaded revocation list names.
+  void close_revoked_links();
 
   void dial_node(std::uint32_t node_index, const std::string& address) override;
   void close_links(std::uint32_t node_index) override { sockets_[node_index].clear(); }
@@ -36,6 +38,7 @@ class LinkSockets final : public LinkTransport {
 
  private:
   struct Socket {
+    X509* certificate = nullptr;  // The node's; owned by `connection`, and null without TLS.
     frontend::Connection connection;
     frontend::Poller::Tag tag = 0;
     std::uint32_t awaited_events = EPOLLIN;

@@ -62,8 +62,21 @@ bool Session::needs_other_thread() const {
          !deferral_ && queue_.is_fenced();
 }
 
+bool Session::close_if_login_withdrawn() {
+  const frontend::ConnectionSettings& settings = interpreter_.get_settings();
+  // The reply of a deferred command must come first. No input is parsed until then.
+  if (!context_->server.is_authentication_required || !settings.role || deferral_ ||
+      get_phase() != Phase::kOpen || is_closed() ||
+      context_->links.get_credentials().has_role(settings.credential_index, *settings.role))
+    return false;
+  queue_.add_reply("-NOAUTH the primary has withdrawn this connection's password or role\r\n");
+  start_closing();
+  return true;
+}
+
 void Session::process_input() {
   if (is_closed()) return;
+  close_if_login_withdrawn();
   std::span<char> input =
       connection_.receive_input(context_->scratch, can_read() ? frontend::Connection::kReadBytes : 0);
   if (connection_.is_input_ended()) handle_input_end();

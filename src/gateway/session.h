@@ -43,6 +43,9 @@ class Session final : public frontend::Session {
   void process_input();
   // The client has ended its input, of which some may be unread.
   void handle_input_end() { queue_.stop_holding(); }
+  // Invariant: a session parses commands only while the primary accepts its password for its role. Otherwise
+  // it gets NOAUTH after its outstanding replies, and closes. Returns true if this call started the close.
+  bool close_if_login_withdrawn();
   void send_requests();
   void process_output();
 

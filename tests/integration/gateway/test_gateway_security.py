@@ -6,6 +6,7 @@ import ssl
 import pytest
 
 from ..support.cluster import run_sitelog
+from ..support.polling import wait_until
 from ..support.resp import Connection, get_error_code
 from .support import get_spare_address, start_gateway
 
@@ -82,6 +83,46 @@ def test_changed_password_ends_its_connections(cluster):
         with connect_client(cluster, cluster.get_address("gateway")) as client:
             assert list_error_codes(client, old_login, "AUTH writer changed") == ["WRONGPASS", None]
             assert client.run_command("GET", "key") == b"1"
+
+
+def test_changed_password_and_lowered_role_end_idle_connections(cluster):
+    clients = {user: connect_client(cluster, cluster.get_address("gateway"))
+               for user in ("writer", "reader", "admin")}
+    for user, client in clients.items():
+        client.run_command("AUTH", user, read_password(cluster, user))
+    (cluster.directory / "tls/reader.password").write_text("changed\n")
+    cluster.config_path.write_text(cluster.config_path.read_text().replace('role = "write"', 'role = "read"'))
+    cluster.kill_processes("nodes")
+    cluster.start_processes("nodes")
+    cluster.wait_until_healthy()
+    for user in ("writer", "reader"):
+        with clients[user] as client:
+            assert client.read_line().startswith(b"-NOAUTH")
+            with pytest.raises(ConnectionError):
+                client.read_reply()
+    with clients["admin"] as client:
+        assert list_error_codes(client, "SET key 1", "CLIENT LIST") == [None, None]
+
+
+def test_revoked_key_ends_its_links(cluster):
+    def count_links():
+        with connect_client(cluster, cluster.get_address("main4")) as client:
+            client.run_command("AUTH", "admin", read_password(cluster, "admin"))
+            return client.run_command("CLIENT", "LIST").count(b" user=gateway ")
+
+    # With its own copy of the files, main4 keeps the revoked key.
+    old_directory = shutil.copytree(cluster.directory / "tls", cluster.directory / "old-tls")
+    config_text = cluster.config_path.read_text()
+    cluster.kill_processes("main4")
+    cluster.config_path.write_text(config_text.replace(
+        f'directory = "{cluster.directory / "tls"}"', f'directory = "{old_directory}"'))
+    cluster.start_processes("main4")
+    cluster.wait_until_healthy()
+    cluster.config_path.write_text(config_text)
+    wait_until(count_links, "the gateway has links to main4")
+    cluster.run_admin_command("certificates", "--revoke", "main4")
+    wait_until(lambda: count_links() == 0, "the gateway has no link to main4")
+    assert "its certificate is revoked" in cluster.read_log("gateway")
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_message", [

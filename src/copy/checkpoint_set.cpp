@@ -173,7 +173,7 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
     file.set_is_immutable(name.ends_with(".sst") || name.ends_with(".blob"));
     if (file.is_immutable()) continue;  // The store has synced it.
     SITELOG_RETURN_IF_ERROR(file_system.open_file(path / name, env::OpenMode::kRead, env::Caching::kBuffered)
-                                .map([](const auto& opened) { opened->sync(); }));
+                                .and_then([](const auto& opened) { return opened->try_sync(); }));
   }
   return save_manifest(caller, manifest, path).map([&] { return manifest; });
 }

@@ -149,7 +149,7 @@ Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_ls
     const auto file = file_system.open_file(copy.path / "log" / log::format_segment_name({end_lsn}),
                                             env::OpenMode::kCreate, env::Caching::kDirect);
     SITELOG_RETURN_IF_ERROR(file);
-    (*file)->sync();
+    SITELOG_RETURN_IF_ERROR((*file)->try_sync());
     SITELOG_RETURN_IF_ERROR(file_system.sync_directory(copy.path / "log"));
   }
   if (const LsnRanges deferred_log = list_deferred_log(copy.get_manifest()); !deferred_log.empty())

@@ -100,8 +100,7 @@ Result<> write_range(env::FileSystem& file_system, const path& file_path, store:
           return (*file)->write(lsn - range.begin, bytes);
         }));
   }
-  (*file)->sync();
-  return {};
+  return (*file)->try_sync();
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ Result<> FileWriter::write_buffer() {
     SITELOG_RETURN_IF_ERROR(file);
     file_ = *file;
   } else if (!verifier_.is_segment() && offset_ % (kChunksPerResumeStep * disk_.chunk_bytes) == 0) {
-    file_->sync();
+    SITELOG_RETURN_IF_ERROR(file_->try_sync());  // A resumed copy repeats this step.
   }
   SITELOG_RETURN_IF_ERROR(
       file_->write(offset_, {buffer_.get(), align_up(buffered_bytes_, env::kBlockBytes)}));
@@ -59,10 +59,13 @@ Result<> FileWriter::append_parts(std::span<const SharedBytes> parts) {
 Result<> FileWriter::publish_file(const std::filesystem::path& path, std::uint64_t byte_count) {
   SITELOG_RETURN_IF_ERROR(write_buffer());
   SITELOG_RETURN_IF_ERROR(file_->truncate(byte_count));
-  std::exchange(file_, nullptr)->sync();
+  SITELOG_RETURN_IF_ERROR(std::exchange(file_, nullptr)->try_sync());
   if (!verifier_.is_segment()) SITELOG_RETURN_IF_ERROR(verifier_.verify_file(disk_, partial_path_));
   SITELOG_RETURN_IF_ERROR(disk_.file_system.rename_file(partial_path_, path));
-  return disk_.file_system.sync_directory(path.parent_path());
+  // The caller repeats the range, possibly with other boundaries, which would overlap this file.
+  return disk_.file_system.sync_directory(path.parent_path()).or_else([&](const Error&) {
+    std::ignore = disk_.file_system.remove_file(path);
+  });
 }
 
 FileWriter::Outcome FileWriter::close_file(Result<> status) {

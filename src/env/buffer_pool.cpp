@@ -6,6 +6,7 @@
 
 #include "base/mapped_memory.h"
 #include "base/scheduling.h"
+#include "base/threads.h"
 #include "base/types.h"
 #include "env/file_system.h"
 
@@ -41,8 +42,11 @@ std::shared_ptr<char> BufferPool::acquire_buffer() {
   std::shared_ptr<char> buffer;
   {
     const std::lock_guard lock(mutex_);
-    if (is_prefaulting && ++acquisition_count_ == 2)
-      prefault_thread_ = std::jthread([this](const std::stop_token& token) { prefault_buffers(token); });
+    if (is_prefaulting && ++acquisition_count_ == 2) {
+      // Without the thread, each caller takes its own page faults.
+      if (auto thread = try_start_thread([this](const std::stop_token& token) { prefault_buffers(token); }))
+        prefault_thread_ = std::move(*thread);
+    }
     if (!free_buffers_.empty()) {
       buffer = std::move(free_buffers_.back());
       free_buffers_.pop_back();

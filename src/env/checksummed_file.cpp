@@ -33,7 +33,7 @@ Result<> write_checksummed_file(FileSystem& file_system, const std::filesystem::
   const auto file = file_system.open_file(temporary_path, OpenMode::kCreate, Caching::kBuffered);
   SITELOG_RETURN_IF_ERROR(file);
   SITELOG_RETURN_IF_ERROR((*file)->write(0, encode_checksummed_file(format_version, content)));
-  (*file)->sync();
+  SITELOG_RETURN_IF_ERROR((*file)->try_sync());
   SITELOG_RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
   return file_system.sync_directory(path.parent_path());
 }

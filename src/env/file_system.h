@@ -41,11 +41,11 @@ class File {
   // Returns the end of the last range that was ever written, even with zeros: the rest was only allocated.
   // It can be too high, up to the size if the file system does not report holes.
   virtual Result<std::uint64_t> get_written_size() = 0;
-  // Makes the content and size durable. Does not return on failure, because the kernel may have dropped
-  // the data and a second call would succeed: the process ends, or a simulated file throws.
-  virtual void sync() = 0;
-  // Like sync(), but returns the error. Only for a file whose content nothing reads.
+  // Makes the content and size durable. After an error, the kernel may have dropped the unsynced writes, and
+  // a second call would succeed. So the caller must discard the file, or repeat those writes.
   virtual Result<> try_sync() = 0;
+  // Only for the log, which can do neither. On failure the process ends, or a simulated file throws.
+  virtual void sync_or_abort() = 0;
 };
 
 enum class OpenMode : std::uint8_t { kRead, kReadWrite, kCreate };  // kCreate empties an existing file.
@@ -83,8 +83,11 @@ class FileSystem {
   virtual Result<> create_directory(const std::filesystem::path& directory) = 0;
   // Returns file names in no particular order.
   virtual Result<std::vector<std::string>> list_directory(const std::filesystem::path& directory) = 0;
-  // Returns an error if the directory cannot be opened. A failed sync is fatal, as in File::sync.
   virtual Result<> sync_directory(const std::filesystem::path& directory) = 0;
+  // Only for the log. Returns an error if the directory cannot be opened. A failed sync ends the process.
+  virtual Result<> sync_directory_or_abort(const std::filesystem::path& directory) {
+    return sync_directory(directory);
+  }
 };
 
 FileSystem& get_posix_file_system();

@@ -114,7 +114,7 @@ class PosixFile final : public File {
     }
   }
 
-  void sync() override {
+  void sync_or_abort() override {
     const Result<> result = try_sync();
     SITELOG_CHECK(result.has_value(), "{}", result.error().message);
   }
@@ -214,13 +214,24 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> sync_directory(const path& directory) override {
+    return open_and_sync(directory).and_then([](const Result<>& synced) { return synced; });
+  }
+
+  Result<> sync_directory_or_abort(const path& directory) override {
+    return open_and_sync(directory).map(
+        [](const Result<>& synced) { SITELOG_CHECK(synced.has_value(), "{}", synced.error().message); });
+  }
+
+ private:
+  // The outer result is that of the open, and the inner one that of the sync.
+  static Result<Result<>> open_and_sync(const path& directory) {
     const int descriptor =
         ::open(directory.empty() ? "." : directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (descriptor < 0) return make_errno_error("open the directory", directory);
-    SITELOG_CHECK(::fsync(descriptor) == 0, "cannot sync {}: {}", directory.native(),
-                  convert_errno().message);
+    Result<> synced;
+    if (::fsync(descriptor) != 0) synced = make_errno_error("sync the directory", directory);
     ::close(descriptor);
-    return {};
+    return Result<Result<>>(tl::in_place, synced);
   }
 };
 

@@ -31,7 +31,8 @@ Listener::Listener(asio::io_context& io_context, std::string_view address,
                    AcceptHandler on_accepted)
     : context_(context),
       on_accepted_(std::move(on_accepted)),
-      tls_(get_or_throw(net::TlsContext::create(tls, net::TlsMode::kServer, context.process_name))),
+      tls_(get_or_throw(
+          net::TlsContext::get_process_context(tls, net::TlsMode::kServer, context.process_name))),
       base_connection_id_(get_unix_microseconds()),
       accept_loop_(std::in_place, open_acceptors(io_context, address),
                    [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}

@@ -36,7 +36,8 @@ std::map<std::string, std::time_t> list_expiry_times(net::TlsContext& tls) {
 }  // namespace
 
 ProcessMetrics::ProcessMetrics(const config::Config& config, const std::string& process_name)
-    : tls_(get_or_throw(net::TlsContext::create(config.tls, net::TlsMode::kMutual, process_name))) {}
+    : tls_(get_or_throw(
+          net::TlsContext::get_process_context(config.tls, net::TlsMode::kMutual, process_name))) {}
 
 void ProcessMetrics::add_metrics(MetricSet& metrics) const {
   metrics.add_counter("dropped_log_lines_total", "Log lines that standard error did not accept.",

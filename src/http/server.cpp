@@ -27,7 +27,7 @@ struct Server::Connection {
 Server::Server(const config::Config& config, const config::ProcessConfig& process, Routes routes)
     : router_(std::move(routes), stop_source_.get_token()) {
   if (process.http_address.empty()) return;
-  tls_ = get_or_throw(net::TlsContext::create(config.tls, net::TlsMode::kServer, process.name));
+  tls_ = get_or_throw(net::TlsContext::get_process_context(config.tls, net::TlsMode::kServer, process.name));
   accept_loop_.emplace(get_or_throw(net::open_listener(io_context_, process.http_address)),
                        [this](asio::ip::tcp::socket socket) { accept_connection(std::move(socket)); });
   thread_ = std::jthread([this] {

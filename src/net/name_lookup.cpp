@@ -12,6 +12,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/threads.h"
+
 namespace sitelog::net {
 namespace {
 
@@ -35,7 +37,14 @@ class Host : public std::enable_shared_from_this<Host> {
   LookupFallback join_lookup(std::function<void(Result<HostAddresses>)> on_finished) {
     const std::lock_guard lock(mutex_);
     if (!start_time_) {
-      std::thread([self = shared_from_this()] { self->run_lookup(); }).detach();
+      Result<std::jthread> thread = try_start_thread([self = shared_from_this()] { self->run_lookup(); });
+      if (!thread) {
+        if (on_finished)
+          on_finished(last_addresses_.empty() ? tl::unexpected(thread.error())
+                                              : Result<HostAddresses>(last_addresses_));
+        return {};
+      }
+      thread->detach();
       start_time_ = std::chrono::steady_clock::now();
     }
     if (on_finished) handlers_.push_back(std::move(on_finished));

@@ -1,6 +1,7 @@
 #include "node/asio_copy_host.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -8,6 +9,7 @@
 
 #include "base/scheduling.h"
 #include "base/system.h"
+#include "base/threads.h"
 
 namespace sitelog::node {
 
@@ -37,12 +39,15 @@ void AsioCopyHost::post_job(std::function<Callback()> job) {
 }
 
 void AsioCopyHost::post_detached_job(std::function<Callback()> job) {
-  std::thread([&io_context = io_context_, state = stop_state_, job = std::move(job)] {
+  Result<std::jthread> thread = try_start_thread([&io_context = io_context_, state = stop_state_, job] {
     pthread_setname_np(pthread_self(), "log-retry");
     Callback callback = job();
     const std::lock_guard lock(state->mutex);
     if (!state->is_stopped) asio::post(io_context, std::move(callback));
-  }).detach();
+  });
+  if (thread) return thread->detach();
+  spdlog::warn("delaying a job: {}", thread.error().message);
+  set_timer(std::chrono::seconds(1), [this, job = std::move(job)] { post_detached_job(job); });
 }
 
 }  // namespace sitelog::node

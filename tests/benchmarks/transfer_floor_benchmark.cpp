@@ -40,7 +40,7 @@ void write_segments(const std::filesystem::path& directory, std::string_view chu
     get_or_throw(file->allocate(kSegmentBytes));
     for (std::size_t offset = 0; offset < kSegmentBytes; offset += chunk.size()) {
       get_or_throw(file->write(offset, chunk));
-      file->sync();
+      file->sync_or_abort();
     }
   }
 }

@@ -14,7 +14,7 @@ void copy_file(env::FileSystem& source, env::FileSystem& target, const std::file
   get_or_throw(target.create_directory(path.parent_path()));
   const auto file = get_or_throw(target.open_file(path, env::OpenMode::kCreate, env::Caching::kBuffered));
   get_or_throw(file->write(0, bytes.get_view()));
-  file->sync();
+  file->sync_or_abort();
   get_or_throw(target.sync_directory(path.parent_path()));
 }
 
@@ -27,7 +27,7 @@ void zero_range(test_support::SimulatedFileSystem& file_system, const std::files
   const Result<SharedBytes> bytes = file->read(offset, max_bytes);
   if (!bytes) return;
   get_or_throw(file->write(offset, std::string(bytes->get_view().find_last_not_of('\0') + 1, '\0')));
-  file->sync();
+  file->sync_or_abort();
 }
 
 consensus::DurableState read_state_of_copy(test_support::SimulatedFileSystem copy) {

@@ -271,7 +271,7 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
     return inode_->visible.data.size();
   }
 
-  void sync() override {
+  void sync_or_abort() override {
     if (const Result<> result = try_sync(); !result) throw SimulatedCrash(result.error().message);
   }
 

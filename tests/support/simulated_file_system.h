@@ -37,7 +37,7 @@ class SimulatedFileSystem final : public env::FileSystem {
   void schedule_power_loss(std::uint64_t operation_count);
   // The same, but only the process ends: unsynced changes stay.
   void schedule_process_crash(std::uint64_t operation_count);
-  // The next File::sync drops a random subset of the file's unsynced sectors and throws SimulatedCrash.
+  // The next sync of a file drops a random subset of its unsynced sectors, and fails.
   void fail_next_sync();
   void cancel_scheduled_faults();
   // While the disk is full, creating or extending a file fails, possibly after a partial write.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/system.h"
+#include "base/threads.h"
 
 namespace sitelog::archive {
 
@@ -31,7 +32,7 @@ class ReadAhead {
     while (futures_.size() < max_job_count_) {
       Job job = make_next_job_();
       if (!job) break;
-      futures_.push_back(std::async(std::launch::async, std::move(job)));
+      futures_.push_back(std::async(kAsyncIfPossible, std::move(job)));
     }
     if (futures_.empty()) return std::nullopt;
     std::future<Value> future = std::move(futures_.front());

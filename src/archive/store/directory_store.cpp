@@ -24,16 +24,6 @@ constexpr auto kMaxIncompleteAge = std::chrono::hours(1);
 constexpr std::size_t kMaxCachedDirectoryCount = 1024;
 constexpr auto kCancellationTimeout = std::chrono::seconds(5);
 
-// Unlike FileSystem::sync_directory, it returns a failure.
-Result<> try_sync_directory(const path& directory) {
-  const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  Result<> result;
-  if (descriptor < 0 || ::fsync(descriptor) != 0)
-    result = wrap_error(convert_errno(), "cannot sync the directory {}", directory.native());
-  if (descriptor >= 0) ::close(descriptor);
-  return result;
-}
-
 // An aligned buffer bypasses the page cache, except for its last partial block.
 Result<> write_file(const path& file_path, std::string_view bytes) {
   env::FileSystem& file_system = env::get_posix_file_system();
@@ -177,7 +167,7 @@ class DirectoryStore final : public ObjectStore {
       if (is_new) durable_directories_.erase(directory);
       if (durable_directories_.contains(directory)) continue;
       lock.unlock();
-      SITELOG_RETURN_IF_ERROR(try_sync_directory(parent));
+      SITELOG_RETURN_IF_ERROR(env::get_posix_file_system().sync_directory(parent));
       if (component == kIncompleteDirectory) remove_abandoned_files();
       lock.lock();
       if (durable_directories_.size() >= kMaxCachedDirectoryCount) durable_directories_.clear();
@@ -211,7 +201,9 @@ class DirectoryStore final : public ObjectStore {
       if (!is_created && errno != EEXIST)
         return wrap_error(convert_errno(), "cannot create {}", object_path.native());
       // Also if it exists: its writer may have ended before this sync.
-      return try_sync_directory(object_path.parent_path()).map([&] { return is_created; });
+      return env::get_posix_file_system().sync_directory(object_path.parent_path()).map([&] {
+        return is_created;
+      });
     });
     ::unlink(incomplete_path.c_str());
     if (!result && result.error().code == ErrorCode::kNotFound) result.error().code = ErrorCode::kIo;

@@ -15,10 +15,6 @@ class S3Store final : public ObjectStore {
   S3Store(const S3Address& address, const LocationOptions& options)
       : url_(options.url), bucket_(address.bucket), prefix_(address.prefix), client_(address, options) {}
 
-  Result<> check_credentials() const {
-    return client_.read_credentials().map([](const S3Credentials&) {});
-  }
-
   Result<bool> put_if_absent(const std::string& name, std::string_view bytes) override {
     return send_request({.key = prefix_ + name, .headers = {"If-None-Match: *"}, .body = bytes}, {200, 412})
         .map([](const S3Client::Response& response) { return response.status == 200; });
@@ -129,9 +125,8 @@ Result<std::shared_ptr<ObjectStore>> open_s3_store(const LocationOptions& option
   const Result<S3Address> address = parse_s3_url(options.url);
   SITELOG_RETURN_IF_ERROR(address);
   if (options.credentials_file.empty()) return make_error("{} needs a credentials_file", options.url);
-  auto store = std::make_shared<S3Store>(*address, options);
-  SITELOG_RETURN_IF_ERROR(store->check_credentials());
-  return store;
+  // Only requests read the file. An unusable one is an outage of the location, and must not keep a node down.
+  return std::make_shared<S3Store>(*address, options);
 }
 
 }  // namespace sitelog::archive

@@ -63,7 +63,7 @@ Result<LogScanner::VerifiedLog> LogScanner::verify_log(Lsn scan_from_lsn, Lsn ma
   for (Lsn lsn = std::max(segments_.get_start_lsn(), Lsn{scan_from_lsn - Lsn{1}});; lsn = log.end.end_lsn) {
     const auto segment = segments_.open_segment(lsn);
     SITELOG_RETURN_IF_ERROR(segment);
-    segment->file->sync();  // The previous process may have ended between a write and its sync.
+    segment->file->sync_or_abort();  // The previous process may have ended between a write and its sync.
     log.end = scan_frames(*segment, segment->start_lsn, accept_frame);
     if (log.end.end_lsn < scan_from_lsn) {
       report.skipped_segment_lsn = segment->start_lsn;

@@ -57,7 +57,7 @@ Result<std::optional<path>> recover_spare(const LogDirectory& directory, const s
 Result<std::vector<path>> recover_spares(const LogDirectory& directory) {
   env::FileSystem& file_system = directory.get_file_system();
   // The previous process may have left unsynced renames, which must not be undone after the ones below.
-  SITELOG_RETURN_IF_ERROR(file_system.sync_directory(directory.get_path()));
+  SITELOG_RETURN_IF_ERROR(file_system.sync_directory_or_abort(directory.get_path()));
   const auto names = file_system.list_directory(directory.get_path());
   SITELOG_RETURN_IF_ERROR(names);
   std::vector<path> unidentified_paths;
@@ -68,7 +68,7 @@ Result<std::vector<path>> recover_spares(const LogDirectory& directory) {
     SITELOG_RETURN_IF_ERROR(spare_path);
     if (*spare_path) unidentified_paths.push_back(**spare_path);
   }
-  return file_system.sync_directory(directory.get_path()).map([&] { return unidentified_paths; });
+  return file_system.sync_directory_or_abort(directory.get_path()).map([&] { return unidentified_paths; });
 }
 
 }  // namespace sitelog::log

@@ -84,7 +84,7 @@ bool LogDirectory::is_marked_as_copy() const { return file_system_.has_file(path
 Result<> LogDirectory::mark_as_copy() const {
   SITELOG_RETURN_IF_ERROR(
       file_system_.open_file(path_ / kCopyMarkName, env::OpenMode::kCreate, env::Caching::kBuffered));
-  return file_system_.sync_directory(path_);
+  return file_system_.sync_directory_or_abort(path_);
 }
 
 bool LogDirectory::has_legacy_loss_record() const {
@@ -106,7 +106,7 @@ Result<SideFile> LogDirectory::add_side_file(const path& segment_path, Lsn start
   const auto side_path = find_unused_path(format_segment_name({start_lsn}).append(kUnreadableInfix));
   SITELOG_RETURN_IF_ERROR(side_path);
   SITELOG_RETURN_IF_ERROR(file_system_.link_file(segment_path, *side_path));
-  return file_system_.sync_directory(path_).map([&] { return SideFile{*side_path, start_lsn}; });
+  return file_system_.sync_directory_or_abort(path_).map([&] { return SideFile{*side_path, start_lsn}; });
 }
 
 Result<path> LogDirectory::find_unused_path(std::string_view prefix) const {
@@ -128,10 +128,10 @@ Result<> LogDirectory::remove_repair_files() const {
       SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path_ / name));
     }
   }
-  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory_or_abort(path_));
   if (std::ranges::find(*names, kMaxEndName) == names->end()) return {};
   SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path_ / kMaxEndName));
-  return file_system_.sync_directory(path_);
+  return file_system_.sync_directory_or_abort(path_);
 }
 
 }  // namespace sitelog::log

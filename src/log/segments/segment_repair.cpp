@@ -45,7 +45,7 @@ Result<bool> overwrite_frames(const SegmentFile& segment, std::span<const Frame>
     std::ranges::copy(frame.get_bytes().get_view(), buffer.get() + (frame.get_lsn() - buffer_lsn));
   SITELOG_RETURN_IF_ERROR(
       segment.file->write(offset + begin_index, {buffer.get() + begin_index, end_index - begin_index}));
-  segment.file->sync();
+  segment.file->sync_or_abort();
   return can_write_first && can_write_last;
 }
 

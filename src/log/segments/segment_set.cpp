@@ -66,7 +66,7 @@ Result<SegmentFile> SegmentSet::open_for_repair(Lsn lsn) {
   const auto file = file_system_.open_file(path, *exists ? env::OpenMode::kReadWrite : env::OpenMode::kCreate,
                                            env::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
-  if (!*exists) SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  if (!*exists) SITELOG_RETURN_IF_ERROR(file_system_.sync_directory_or_abort(directory_));
   return SegmentFile{*file, start_lsn, end_lsn};
 }
 
@@ -151,7 +151,7 @@ Result<> SegmentSet::insert_segment(const std::filesystem::path& path, Lsn start
   if (entries_.empty()) start_lsn_ = start_lsn;
   const std::shared_ptr<env::File> old_file = std::exchange(entries_[start_lsn].file, nullptr);
   lock.unlock();
-  return file_system_.sync_directory(directory_);
+  return file_system_.sync_directory_or_abort(directory_);
 }
 
 bool SegmentSet::fill_gap(Lsn start_lsn, Lsn end_lsn) {
@@ -195,7 +195,7 @@ Result<SegmentFile> SegmentSet::make_last_segment(Lsn lsn) {
   };
   if (lsn < get_start_lsn()) return make_error("lsn={} is below start_lsn={}", lsn, get_start_lsn());
   // An earlier attempt may have failed between a removal and its sync.
-  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory_or_abort(directory_));
   while (get_last_name().start_lsn > lsn) SITELOG_RETURN_IF_ERROR(remove_file(get_last_name().start_lsn));
 
   const SegmentName name{get_last_name().start_lsn};
@@ -221,7 +221,7 @@ Result<bool> SegmentSet::remove_segment(Lsn start_lsn) {
   }
   // The predecessor's end is durable in its name before the name that implied it disappears.
   SITELOG_RETURN_IF_ERROR(predecessor_name ? rename_segment(*predecessor_name)
-                                           : file_system_.sync_directory(directory_));
+                                           : file_system_.sync_directory_or_abort(directory_));
   SITELOG_RETURN_IF_ERROR(remove_file(start_lsn));
   return true;
 }
@@ -260,7 +260,7 @@ Result<> SegmentSet::rename_segment(const SegmentName& new_name) {
     lock.lock();
     entry->second.named_end_lsn = new_name.end_lsn;
   }
-  return file_system_.sync_directory(directory_);
+  return file_system_.sync_directory_or_abort(directory_);
 }
 
 Result<> SegmentSet::remove_file(Lsn start_lsn) {
@@ -278,7 +278,7 @@ Result<> SegmentSet::remove_file(Lsn start_lsn) {
     const auto next = entries_.erase(entry);
     if (next != entries_.end()) start_lsn_ = std::max(get_start_lsn(), next->first);
   }
-  return file_system_.sync_directory(directory_);
+  return file_system_.sync_directory_or_abort(directory_);
 }
 
 }  // namespace sitelog::log

@@ -49,7 +49,7 @@ class SegmentSet {
 
   // Renames the file at `path` to be the last segment. That is durable after sync_names.
   Result<> add_segment(const std::filesystem::path& path, Lsn start_lsn);
-  Result<> sync_names() { return file_system_.sync_directory(directory_); }
+  Result<> sync_names() { return file_system_.sync_directory_or_abort(directory_); }
   // Durably renames the file at `path` to be the segment that starts at `start_lsn`. It replaces the rest of
   // the segment that held that LSN.
   Result<> insert_segment(const std::filesystem::path& path, Lsn start_lsn);

@@ -18,8 +18,8 @@ Result<SpareSegments::Spare> SpareSegments::create_spare(std::uint64_t number) c
     SITELOG_RETURN_IF_ERROR((*file)->truncate(0));
     return tl::unexpected(result.error());
   }
-  (*file)->sync();
-  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  (*file)->sync_or_abort();
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory_or_abort(directory_));
   return Spare{path, *file};
 }
 

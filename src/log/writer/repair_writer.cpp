@@ -33,7 +33,7 @@ Result<Lsn> RepairWriter::write_frames(std::span<const Frame> frames) {
   const Lsn end_lsn = frames.back().get_end_lsn();
   bound_.cover_frames(end_lsn);
   if (holds_frames(*segment, frames)) {
-    segment->file->sync();
+    segment->file->sync_or_abort();
     return end_lsn;
   }
 

@@ -43,7 +43,7 @@ Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, Salt salt) {
   if (!partial_block) {
     spdlog::warn("starting a log segment at lsn={}: {}", end_lsn, partial_block.error().message);
     damaged_segment_lsn = segment->start_lsn;
-    segment->file->sync();
+    segment->file->sync_or_abort();
     segment = spares_.take_spare()
                   .and_then([&](const auto& spare) { return segments_.add_segment(spare.path, end_lsn); })
                   .and_then([&] { return segments_.make_last_segment(end_lsn); });
@@ -83,9 +83,9 @@ Result<> SegmentWriter::erase_rest() {
   marker.store(block.get() + env::kBlockBytes - WriteMarker::kBytes,
                segment_.start_lsn + (marker_end_offset - WriteMarker::kBytes), salt_);
   SITELOG_RETURN_IF_ERROR(segment_.file->write(block_offset, {block.get(), env::kBlockBytes}));
-  segment_.file->sync();
+  segment_.file->sync_or_abort();
   SITELOG_RETURN_IF_ERROR(segment_.file->truncate(marker_end_offset));
-  segment_.file->sync();
+  segment_.file->sync_or_abort();
   return {};
 }
 
@@ -93,7 +93,7 @@ Result<> SegmentWriter::erase_rest() {
 Result<> SegmentWriter::allocate_segment() {
   if (is_allocated_) return {};
   SITELOG_RETURN_IF_ERROR(segment_.file->allocate(align_up(options_.segment_bytes, env::kBlockBytes)));
-  segment_.file->sync();
+  segment_.file->sync_or_abort();
   is_allocated_ = true;
   return {};
 }
@@ -161,7 +161,7 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
   WriteMarker{flushed_lsn, end_lsn}.store(buffer + marker_offset, buffer_lsn + marker_offset, salt_);
 
   SITELOG_RETURN_IF_ERROR(segment_.file->write_parts(file_offset, gatherer.finish(total_bytes)));
-  segment_.file->sync();
+  segment_.file->sync_or_abort();
   // Otherwise: a power loss undoes the rename, and damage makes the file look like an unused spare.
   if (!is_name_synced_ && !is_mutated("flush_into_spare")) SITELOG_RETURN_IF_ERROR(segments_.sync_names());
   is_name_synced_ = true;

@@ -5,6 +5,8 @@
 #include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "base/check.h"
 #include "net/tls/key_exchange.h"
 
@@ -119,6 +121,20 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create(const std::optional<confi
   if (!tls) return nullptr;
   std::shared_ptr<TlsContext> context(new TlsContext(*tls, mode, name));
   return context->reload_if_changed().map([&] { return context; });
+}
+
+Result<std::shared_ptr<TlsContext>> TlsContext::get_process_context(
+    const std::optional<config::TlsConfig>& tls, TlsMode mode, std::string_view name) {
+  if (!tls) return nullptr;
+  using Key = std::tuple<std::filesystem::path, TlsMode, std::string>;
+  static std::mutex mutex;
+  // Never destroyed, because OpenSSL's exit handler may run first.
+  static auto& contexts = *new std::map<Key, std::shared_ptr<TlsContext>>;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<TlsContext>& context = contexts[{tls->directory, mode, std::string(name)}];
+  if (!context) return create(tls, mode, name).map([&](const auto& created) { return context = created; });
+  context->refresh_certificates();
+  return context;
 }
 
 void TlsContext::refresh_certificates() {

@@ -49,6 +49,10 @@ class TlsContext {
   // Returns nullptr if `tls` is unset. `name` selects the certificate, and is unused in TlsMode::kClient.
   static Result<std::shared_ptr<TlsContext>> create(const std::optional<config::TlsConfig>& tls, TlsMode mode,
                                                     std::string_view name = {});
+  // Like create, but the context lives as long as the process, and a second call returns it again. So a node
+  // that restarts within its process also keeps the previous files while the new ones are invalid.
+  static Result<std::shared_ptr<TlsContext>> get_process_context(const std::optional<config::TlsConfig>& tls,
+                                                                 TlsMode mode, std::string_view name);
 
   // Reloads the files if they have changed. Keeps the previous ones while the new ones are invalid.
   void refresh_certificates();

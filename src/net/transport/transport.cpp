@@ -280,7 +280,7 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
   const auto algorithm = select_congestion_control(replication.congestion_control);
   if (!algorithm) return tl::unexpected(algorithm.error());
   replication.congestion_control = *algorithm;
-  auto tls = TlsContext::create(config.tls, TlsMode::kMutual, self.name);
+  auto tls = TlsContext::get_process_context(config.tls, TlsMode::kMutual, self.name);
   if (!tls) return tl::unexpected(tls.error());
   auto passwords = load_peer_passwords(config);
   SITELOG_RETURN_IF_ERROR(passwords);

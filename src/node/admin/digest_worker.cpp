@@ -6,6 +6,7 @@
 
 #include "base/scheduling.h"
 #include "base/text.h"
+#include "base/threads.h"
 #include "ledger/ledger_check.h"
 #include "node/storage/segment_check.h"
 #include "store/payload_verifier.h"
@@ -46,8 +47,15 @@ void DigestWorker::hold_state(const HoldStateRequest& request, const LsnRanges& 
   }
   hold_id_ = request.hold_id();
   omitted_log_ = request.allows_damaged_log() ? unrepairable_log : LsnRanges{};
-  thread_ = std::jthread(
+  Result<std::jthread> thread = try_start_thread(
       [this, respond](const std::stop_token& stop_token) { run_verification(stop_token, respond); });
+  if (thread) {
+    thread_ = std::move(*thread);
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  phase_ = Phase::kIdle;
+  respond(tl::unexpected(thread.error()));
 }
 
 void DigestWorker::request_digest(const GetDigestRequest& request, const std::stop_token& cancellation_token,

@@ -86,7 +86,7 @@ Result<> DiskProbe::probe_disk(bool is_retry) {
     return file->try_sync();
   }
   pending_call_ = ++call_count_;
-  file->sync();
+  file->sync_or_abort();
   return {};
 }
 

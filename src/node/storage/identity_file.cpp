@@ -37,7 +37,7 @@ void write_identity(const std::filesystem::path& path) {
   const auto file =
       get_or_throw(file_system.open_file(path, env::OpenMode::kCreate, env::Caching::kBuffered));
   get_or_throw(file->write(0, describe_inode(path)));
-  file->sync();
+  get_or_throw(file->try_sync());
   get_or_throw(file_system.sync_directory(path.parent_path()));
 }
 

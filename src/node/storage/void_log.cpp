@@ -40,7 +40,7 @@ Result<> save_void_log(env::FileSystem& file_system, const log::Log& log,
     const auto file = file_system.open_file(partial_path, env::OpenMode::kCreate, env::Caching::kBuffered);
     SITELOG_RETURN_IF_ERROR(file);
     SITELOG_RETURN_IF_ERROR((*file)->write(0, bytes->get_view()));
-    (*file)->sync();
+    SITELOG_RETURN_IF_ERROR((*file)->try_sync());
     SITELOG_RETURN_IF_ERROR(file_system.rename_file(partial_path, output_path));
   }
   return file_system.sync_directory(output_directory);

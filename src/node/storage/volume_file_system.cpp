@@ -93,8 +93,9 @@ fs::path copy_to_volume(const fs::path& input_directory, const fs::path& volume)
   fs::path directory = create_copy_directory(volume);
   fs::copy(input_directory, directory);
   for (const fs::path& path : list_entries(directory))
-    get_or_throw(env::get_posix_file_system().open_file(path, env::OpenMode::kRead, env::Caching::kBuffered))
-        ->sync();
+    get_or_throw(env::get_posix_file_system()
+                     .open_file(path, env::OpenMode::kRead, env::Caching::kBuffered)
+                     .and_then([](const auto& file) { return file->try_sync(); }));
   sync_names(directory);
   return directory;
 }

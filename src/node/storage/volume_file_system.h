@@ -47,6 +47,9 @@ class VolumeFileSystem final : public env::FileSystem {
   Result<> sync_directory(const std::filesystem::path& directory) override {
     return base_.sync_directory(directory);
   }
+  Result<> sync_directory_or_abort(const std::filesystem::path& directory) override {
+    return base_.sync_directory_or_abort(directory);
+  }
 
  private:
   env::FileSystem& base_ = env::get_posix_file_system();

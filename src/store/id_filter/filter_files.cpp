@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/encoding.h"
+#include "base/threads.h"
 
 namespace sitelog::store {
 namespace {
@@ -90,7 +91,7 @@ Result<> FilterFiles::read_parts(KeyFilter& filter, const std::stop_token& stop_
     return {};
   };
   std::vector<std::future<Result<>>> readers(std::min(kReaderCount, positions.size()));
-  for (auto& reader : readers) reader = std::async(std::launch::async, copy_next_parts);
+  for (auto& reader : readers) reader = std::async(kAsyncIfPossible, copy_next_parts);
   for (auto& reader : readers) SITELOG_RETURN_IF_ERROR(reader.get());
   const std::lock_guard lock(mutex_);
   part_positions_ = std::move(positions);

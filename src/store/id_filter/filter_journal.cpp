@@ -69,8 +69,9 @@ Result<> FilterJournal::append_batch(FilterPosition begin, FilterPosition end,
   write_fixed64(record.data(), compute_record_checksum(record, seed_));
   for (std::size_t offset = 0; offset < record.size(); offset += kSyncedPieceBytes) {
     const std::string_view piece = std::string_view(record).substr(offset, kSyncedPieceBytes);
-    SITELOG_RETURN_IF_ERROR(file_->write(file_bytes_, piece).or_else([&](const Error&) { close_file(); }));
-    file_->sync();
+    SITELOG_RETURN_IF_ERROR(file_->write(file_bytes_, piece)
+                                .and_then([&] { return file_->try_sync(); })
+                                .or_else([&](const Error&) { close_file(); }));
     file_bytes_ += piece.size();
   }
   end_position_ = end;

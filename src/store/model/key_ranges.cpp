@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/system.h"
+#include "base/threads.h"
 
 namespace sitelog::store {
 namespace {
@@ -28,7 +29,7 @@ Result<> visit_key_ranges(std::span<const std::string> boundary_names,
   };
   const std::size_t thread_count = std::clamp(count_usable_cores() * 3 / 4, 1, kMaxThreadCount);
   std::vector<std::future<Result<>>> workers(std::min(thread_count, boundary_names.size() + 1));
-  for (std::future<Result<>>& worker : workers) worker = std::async(std::launch::async, visit_next_ranges);
+  for (std::future<Result<>>& worker : workers) worker = std::async(kAsyncIfPossible, visit_next_ranges);
   for (std::future<Result<>>& worker : workers) SITELOG_RETURN_IF_ERROR(worker.get());
   return {};
 }

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include "base/check.h"
 #include "base/system.h"
+#include "base/threads.h"
 #include "store/checkpoint/run_merger.h"
 #include "store/model/stored_format.h"
 #include "store/rocksdb/ingestion.h"
@@ -73,12 +75,13 @@ Result<CheckpointHeader> read_durable_header(rocksdb::DB& database, const Corrup
 }
 
 CheckpointWriter::CheckpointWriter(Dependencies dependencies, const CheckpointHeader& header,
-                                   std::uint64_t filter_seed)
+                                   std::uint64_t filter_seed,
+                                   std::shared_ptr<const PartitionIndex> partitions)
     : database_(dependencies.database),
       families_(dependencies.families),
       options_(dependencies.options),
       stored_header_(header),
-      partitions_(load_partition_index(database_, families_[kPartitionFamilyIndex])),
+      partitions_(std::move(partitions)),
       filter_files_(env::get_posix_file_system(), options_.directory, filter_seed),
       transfer_filter_({database_, families_[kTransferFamilyIndex],
                         [this] { return get_stored_header().get_filter_position(); }, commit_mutex_,
@@ -97,9 +100,8 @@ Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
 void CheckpointWriter::prepare_checkpoint(const Generation& generation) {
   if (should_ingest(generation)) return;
   const std::lock_guard lock(prepared_mutex_);
-  prepared_flushes_.push_back({generation, std::async(std::launch::async, [this, generation] {
-                                 return copy_flush_rows(generation);
-                               })});
+  prepared_flushes_.push_back(
+      {generation, std::async(kAsyncIfPossible, [this, generation] { return copy_flush_rows(generation); })});
 }
 
 bool CheckpointWriter::should_ingest(const Generation& generation) const {
@@ -158,10 +160,11 @@ Result<> CheckpointWriter::ingest_rows(const Generation& generation, const Check
   return commit_checkpoint(header, hash_ids(files), [&]() -> Result<> {
     SITELOG_RETURN_IF_ERROR(convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption));
     if (files.back().family_index != kPartitionFamilyIndex) return {};
-    std::shared_ptr<const PartitionIndex> partitions =
-        load_partition_index(database_, families_[kPartitionFamilyIndex]);
+    auto partitions = load_partition_index(database_, families_[kPartitionFamilyIndex]);
+    // The open has checked the old files, and this function wrote the new ones.
+    SITELOG_CHECK(partitions.has_value(), "{}", partitions.error().message);
     const std::lock_guard lock(state_mutex_);
-    partitions_.swap(partitions);
+    partitions_.swap(*partitions);
     return {};
   });
 }

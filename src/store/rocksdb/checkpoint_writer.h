@@ -40,8 +40,9 @@ class CheckpointWriter {
     std::shared_ptr<const BackgroundPacer> pacer;
   };
 
-  // `header` comes from read_durable_header, and `filter_seed` from load_filter_seed.
-  CheckpointWriter(Dependencies dependencies, const CheckpointHeader& header, std::uint64_t filter_seed);
+  // The last three come from read_durable_header, load_filter_seed and load_partition_index.
+  CheckpointWriter(Dependencies dependencies, const CheckpointHeader& header, std::uint64_t filter_seed,
+                   std::shared_ptr<const PartitionIndex> partitions);
 
   // See CheckpointBuffer::Callbacks. `generation` starts at the stored state.
   Result<> write_checkpoint(const Generation& generation, const CheckpointBuffer::PacingFunction& pace);

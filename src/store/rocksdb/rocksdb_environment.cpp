@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <filesystem>
 #include <optional>
 #include <thread>
 
@@ -25,16 +26,14 @@ constexpr std::size_t kWriteBackBytes = 256 * kKiB;
 // of a job and writes its files.
 thread_local std::optional<BackgroundPacer::Job> paced_compaction;
 
-void check_sync(const IOStatus& status) {
-  SITELOG_CHECK(status.ok(), "cannot sync a file of the store: {}", status.ToString());
-}
-
 class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   using FSWritableFileOwnerWrapper::Append;
 
-  StoreFile(std::unique_ptr<rocksdb::FSWritableFile> file, bool is_table)
-      : FSWritableFileOwnerWrapper(std::move(file)), is_table_(is_table) {}
+  StoreFile(std::unique_ptr<rocksdb::FSWritableFile> file, const std::filesystem::path& path)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        is_table_(path.extension() == ".sst"),
+        is_checkpoint_(path.parent_path().extension() == ".tmp") {}
 
   // With strict_bytes_per_sync, RangeSync first waits for the previous piece.
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
@@ -46,7 +45,7 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
       status = target()->Append(piece, options, context);
       // RangeSync consumes a write-back error, after which Sync would succeed.
       if (status.ok() && size_ % kWriteBackBytes == 0)
-        check_sync(target()->RangeSync(size_ - kWriteBackBytes, kWriteBackBytes, options, context));
+        status = check_sync(target()->RangeSync(size_ - kWriteBackBytes, kWriteBackBytes, options, context));
       if (is_table_ && paced_compaction)
         std::this_thread::sleep_for(paced_compaction->add_progress(piece.size(), get_time()));
     }
@@ -54,12 +53,18 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
-    check_sync(target()->Sync(options, context));
-    return IOStatus::OK();
+    return check_sync(target()->Sync(options, context));
   }
 
  private:
+  IOStatus check_sync(IOStatus status) const {
+    SITELOG_CHECK(status.ok() || is_checkpoint_, "cannot sync a file of the store: {}", status.ToString());
+    return status;
+  }
+
   const bool is_table_;  // A compaction also writes the manifest, for which batches wait.
+  const bool
+      is_checkpoint_;  // RocksDB builds a checkpoint in DIRECTORY.tmp, and removes that after an error.
   std::uint64_t size_ = 0;
 };
 
@@ -72,7 +77,7 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
     IOStatus status = FileSystemWrapper::NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<StoreFile>(std::move(*file), path.ends_with(".sst"));
+    if (status.ok()) *file = std::make_unique<StoreFile>(std::move(*file), path);
     return status;
   }
 };

@@ -10,8 +10,9 @@
 namespace sitelog::store {
 
 // RocksDB's default environment, with two differences:
-// - A failed sync of a file ends the process, as it does for the log. RocksDB would undo the operation and
-//   delete table files, although its manifest may already name them.
+// - A failed sync of a file of the store ends the process, as it does for the log. RocksDB would undo the
+//   operation and delete table files, although its manifest may already name them. In a checkpoint, it fails
+//   only that checkpoint.
 // - Files are written back in small pieces, one at a time, which keeps the device queue short for the log's
 //   flushes. RocksDB's own bytes_per_sync leaves the last megabyte of each file to one large write.
 rocksdb::Env* get_rocksdb_environment();

@@ -33,6 +33,7 @@
 #include "store/rocksdb/rocksdb_snapshot.h"
 #include "store/rocksdb/store_inspection.h"
 #include "store/rocksdb/transfer_merge_policy.h"
+#include "store/rocksdb/transfer_partitions.h"
 
 namespace sitelog::store {
 namespace {
@@ -228,7 +229,12 @@ class RocksDbStorage final : public Storage {
     SITELOG_RETURN_IF_ERROR(header);
     const auto seed = load_filter_seed(*database_, families_[kStateFamilyIndex], options_.on_corruption);
     SITELOG_RETURN_IF_ERROR(seed);
-    writer_.emplace(CheckpointWriter::Dependencies{*database_, families_, options_, pacer_}, *header, *seed);
+    const auto partitions = load_partition_index(*database_, families_[kPartitionFamilyIndex]);
+    if (!partitions)
+      return convert_read_status(rocksdb::Status::Corruption(partitions.error().message), "open",
+                                 options_.on_corruption);
+    writer_.emplace(CheckpointWriter::Dependencies{*database_, families_, options_, pacer_}, *header, *seed,
+                    *partitions);
     SITELOG_RETURN_IF_ERROR(writer_->drop_unreferenced_blob_files());
     update_excess_run_count();
     CheckpointBuffer::Callbacks callbacks{

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/check.h"
 #include "store/checkpoint/run_merger.h"
 #include "store/model/stored_format.h"
 #include "store/partitions/id_time.h"
@@ -24,15 +23,16 @@ std::string encode_partition_prefix(std::uint64_t number) {
   return std::string(view_bytes(__builtin_bswap64(number)));
 }
 
-std::shared_ptr<const PartitionIndex> load_partition_index(rocksdb::DB& database,
-                                                           rocksdb::ColumnFamilyHandle* family) {
+Result<std::shared_ptr<const PartitionIndex>> load_partition_index(rocksdb::DB& database,
+                                                                   rocksdb::ColumnFamilyHandle* family) {
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(family, &metadata);
   std::vector<Partition> partitions;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     for (const rocksdb::SstFileMetaData& file : level.files) {
-      SITELOG_CHECK(compute_sort_prefix(file.smallestkey) == compute_sort_prefix(file.largestkey),
-                    "{} is not one partition", file.relative_filename);
+      if (std::min(file.smallestkey.size(), file.largestkey.size()) < kPrefixBytes ||
+          compute_sort_prefix(file.smallestkey) != compute_sort_prefix(file.largestkey))
+        return make_error(ErrorCode::kCorruption, "{} is not one partition", file.relative_filename);
       partitions.push_back({compute_sort_prefix(file.smallestkey), file.smallestkey.substr(kPrefixBytes),
                             file.largestkey.substr(kPrefixBytes)});
     }

@@ -5,6 +5,7 @@
 
 #include <rocksdb/db.h>
 
+#include "base/result.h"
 #include "store/checkpoint/generation.h"
 #include "store/partitions/partition_index.h"
 #include "store/rocksdb/rocksdb_storage.h"
@@ -14,9 +15,9 @@ namespace sitelog::store {
 // A partition's key is this prefix followed by the id.
 std::string encode_partition_prefix(std::uint64_t number);
 
-// Visits the metadata of every file of `family`.
-std::shared_ptr<const PartitionIndex> load_partition_index(rocksdb::DB& database,
-                                                           rocksdb::ColumnFamilyHandle* family);
+// Visits the metadata of every file of `family`. Returns kCorruption if a file is not one partition.
+Result<std::shared_ptr<const PartitionIndex>> load_partition_index(rocksdb::DB& database,
+                                                                   rocksdb::ColumnFamilyHandle* family);
 
 // The transfers of one checkpoint. Each list is ascending.
 struct TransferSplit {

@@ -38,7 +38,7 @@ bool copy_log_range(const path& log_directory, store::LsnRange range, const path
     get_or_throw(target->write(lsn - range.begin, bytes->get_view()));
     lsn = lsn + bytes->size();
   }
-  target->sync();
+  get_or_throw(target->try_sync());
   return true;
 }
 

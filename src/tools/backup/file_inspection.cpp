@@ -105,7 +105,7 @@ FileInspection scan_file(const std::filesystem::path& path,
     }
     if (bytes->size() < kChunkBytes) break;
   }
-  if (target) target->sync();
+  if (target) get_or_throw(target->try_sync());
   inspection.checksum = checksum;
   if (inspection.status && verifier.is_segment()) inspection.status = check_segment_end(verifier, path);
   if (!inspection.status && is_listed_as_damaged(path)) return {.checksum = checksum};

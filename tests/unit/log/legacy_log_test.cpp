@@ -18,7 +18,7 @@ class LegacyLogTest : public LogFixture {
   void write_file(const std::filesystem::path& path, const std::string& bytes) {
     const auto file = open_file(path, env::OpenMode::kCreate);
     get_or_throw(file->write(0, bytes));
-    file->sync();
+    file->sync_or_abort();
     get_or_throw(file_system_.sync_directory("log"));
   }
 

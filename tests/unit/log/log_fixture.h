@@ -127,7 +127,7 @@ class LogFixture : public ::testing::Test {
   void zero_range(std::uint64_t offset, std::size_t byte_count, std::uint64_t segment_offset = 0) {
     const auto file = open_file(get_path(segment_offset));
     get_or_throw(file->write(offset, std::string(byte_count, '\0')));
-    file->sync();
+    file->sync_or_abort();
   }
 
   // Returns the frame that was appended at `lsn`, as a peer would.

@@ -163,7 +163,7 @@ TEST_F(PosixTest, WrittenSizeIncludesZerosAndRangesAfterAHole) {
   get_or_throw(file->allocate(8 * kMiB));
   for (const std::uint64_t offset : {std::uint64_t{0}, 4 * kMiB}) {
     get_or_throw(file->write(offset, std::string(env::kBlockBytes, '\0')));
-    file->sync();
+    file->sync_or_abort();
     EXPECT_GE(get_or_throw(file->get_written_size()), offset + env::kBlockBytes);
   }
 }

@@ -147,9 +147,10 @@ TEST(LocationTest, RefusesInvalidUrls) {
 TEST(LocationTest, InvalidCredentialsAreRefusedAndNotQuoted) {
   const test_support::TemporaryDirectory directory;
   const LocationOptions options{"s3://b?endpoint=http://127.0.0.1:1", directory.get_path() / "credentials"};
-  EXPECT_FALSE(open_location(options));
+  const auto store = get_or_throw(open_location(options));  // A node must start without the file.
+  EXPECT_THAT(store->replace("object", "").error().message, testing::HasSubstr("credentials_file"));
   std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = top secret\n";
-  EXPECT_THAT(open_location(options).error().message,
+  EXPECT_THAT(store->replace("object", "").error().message,
               AllOf(testing::HasSubstr("aws_secret_access_key"), Not(testing::HasSubstr("top"))));
 }
 

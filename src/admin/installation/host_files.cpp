@@ -1,6 +1,7 @@
 #include "admin/installation/host_files.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
 #include <map>
@@ -24,13 +25,37 @@ constexpr const char* kServiceUser = "sitelog";
 constexpr const char* kInstalledConfigPath = "/etc/sitelog/cluster.toml";
 constexpr const char* kGatewayDirectoryName = "_gateway";  // No DNS name of a host starts with "_".
 
+// A password is created only together with the authority, or with the first gateway's certificate. Otherwise:
+// the operator's copy is lost, and a replaced host gets another password than the rest of the cluster.
+void create_missing_passwords(const config::Config& config) {
+  const auto has_certificate = [&](std::string_view name) {
+    return fs::exists(net::get_certificate_path(*config.tls, name));
+  };
+  for (const config::UserConfig& user : config.users) {
+    const bool is_of_first_gateway =
+        user.role == config::Role::kDiscover && !has_certificate(config::kGatewayName);
+    if (has_certificate(net::kAuthorityName) && !is_of_first_gateway && !fs::exists(user.password_file)) {
+      throw std::runtime_error(
+          fmt::format("user {}: {} is missing; copy it from the host of a node, or write a password into it "
+                      "if the user is new",
+                      user.name, user.password_file.string()));
+    }
+    net::create_missing_password(user);
+  }
+}
+
 void create_missing_credentials(const config::Config& config) {
+  create_missing_passwords(config);
   auto subjects = get_or_throw(net::list_certificate_subjects(config));
   std::erase_if(subjects, [&](const net::CertificateSubject& subject) {
     return fs::exists(net::get_certificate_path(*config.tls, subject.name));
   });
   get_or_throw(net::issue_certificates(*config.tls, subjects));
-  for (const config::UserConfig& user : config.users) net::create_missing_password(user);
+}
+
+// systemd expands specifiers such as %i in quoted values too.
+std::string quote_unit_value(const std::string& value) {
+  return fmt::format("{:?}", absl::StrReplaceAll(value, {{"%", "%%"}}));
 }
 
 // An existing certificate can have expired, or name the host that its process had earlier.
@@ -106,16 +131,17 @@ class HostFileWriter {
       // The unit lets the node write only there.
       package.add_directory(node.data_directory, kServiceUser);
       package.add_text(fmt::format("/etc/systemd/system/sitelog-node@{}.service.d/data.conf", node.name),
-                       fmt::format("[Unit]\nRequiresMountsFor={0:?}\n[Service]\nReadWritePaths={0:?}\n",
-                                   node.data_directory.string()));
+                       fmt::format("[Unit]\nRequiresMountsFor={0}\n[Service]\nReadWritePaths={0}\n",
+                                   quote_unit_value(node.data_directory.string())));
     }
     for (std::size_t index = 0; index < config_.archives.size(); ++index) {
       if (absl::string_view directory = config_.archives[index].url;
           absl::ConsumePrefix(&directory, "file://")) {
         // "-" lets the node start while the directory is missing.
-        package.add_text(fmt::format("/etc/systemd/system/sitelog-node@.service.d/archive-{}.conf",
-                                     config_.archives[index].site),
-                         fmt::format("[Service]\nReadWritePaths={:?}\n", "-" + std::string(directory)));
+        package.add_text(
+            fmt::format("/etc/systemd/system/sitelog-node@.service.d/archive-{}.conf",
+                        config_.archives[index].site),
+            fmt::format("[Service]\nReadWritePaths={}\n", quote_unit_value("-" + std::string(directory))));
       }
       for (const auto member : {&config::ArchiveConfig::credentials_file, &config::ArchiveConfig::ca_file}) {
         if (const fs::path& path = config_.archives[index].*member; !path.empty())

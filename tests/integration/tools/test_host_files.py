@@ -92,6 +92,31 @@ def test_second_run_keeps_the_credentials_and_gives_a_gateway_only_its_own(tmp_p
     assert "systemctl" not in commands
 
 
+def test_lost_password_is_not_replaced_but_the_first_gateway_gets_one(tmp_path):
+    config_path = write_example_config(tmp_path, 7400)
+    text = config_path.read_text()
+    config_path.write_text(text.partition("[gateway]\naddresses = [\"127")[0])
+    run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "first")
+    config_path.write_text(text)
+    run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "second")
+    for name in ("gateway.password", "payments.password"):
+        password_path = config_path.parent / name
+        password_path.rename(tmp_path / name)
+        result = run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "third",
+                             check=False)
+        assert result.returncode == 1 and f"{name} is missing" in result.stderr
+        assert not password_path.exists()
+        (tmp_path / name).rename(password_path)
+
+
+def test_percent_sign_in_a_path_is_escaped_for_systemd(tmp_path):
+    config_path = write_example_config(tmp_path, 7400)
+    config_path.write_text(config_path.read_text().replace(f"{tmp_path}/data/", "/mnt/100%i/"))
+    run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "output")
+    [unit_path] = (tmp_path / "output" / HOSTS["dr2"]).rglob("data.conf")
+    assert unit_path.read_text().count('="/mnt/100%%i/dr2"') == 2
+
+
 def test_unusable_files_are_refused(tmp_path):
     config_path = write_example_config(tmp_path, 7400)
     text = config_path.read_text()

@@ -152,14 +152,23 @@ Result<> NodeStorage::open_log(const Options& options) {
 // Otherwise: only `log/` is rolled back, to before an epoch voided its end. The void frames are intact and
 // lie below the applied LSN, where nothing truncates or repairs them, so clients read them as committed.
 Result<> NodeStorage::drop_restored_void_log(const Options& options) {
+  const Position applied_position = store_->get_applied_state().position;
+  const consensus::History history(initial_state_.record());
+  // Otherwise: earlier damage hides the void frames from the scan below, and those beyond the applied LSN
+  // look like committed log that the history drops. update_void_check covers those below it.
+  const Position end_position = log_->get_open_report().end_position;
+  const bool has_void_end = end_position.epoch != Epoch{} && end_position.lsn > applied_position.lsn &&
+                            history.get_cut_lsn(end_position.epoch) < applied_position.lsn;
+  if (has_void_end) SITELOG_RETURN_IF_ERROR(log_->truncate(applied_position.lsn));
   log_.reset();
+  // The restored log does not show what the node has acknowledged since.
+  if (has_void_end)
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(file_system_, directory_ / "log", Lsn::max()));
   const auto log = log::Log::open(file_system_, directory_ / "log", options.log, std::nullopt);
   SITELOG_RETURN_IF_ERROR(log);
   const log::OpenReport& report = (*log)->get_open_report();
-  const Position applied_position = store_->get_applied_state().position;
   const Epoch epoch = report.end_position.epoch;
   if (epoch == Epoch{} || epoch >= applied_position.epoch || is_mutated("keep_restored_void_log")) return {};
-  const consensus::History history(initial_state_.record());
   Lsn cut_lsn = history.get_cut_lsn(epoch);
   // If `state` is as old, only the log's own commit LSN is known to be valid. After a hole, the later epochs
   // may still follow.

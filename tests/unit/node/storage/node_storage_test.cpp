@@ -250,6 +250,23 @@ TEST_F(NodeStorageTest, VoidFramesBelowTheAppliedLsnAreDroppedFromARestoredLog) 
   }
 }
 
+TEST_F(NodeStorageTest, VoidEndOfARestoredLogIsNoConflictIfEarlierLogIsDamaged) {
+  const Lsn cut_lsn = append_frames(Epoch{1}, 2);
+  const Lsn applied_lsn = append_frames(Epoch{1}, 1);
+  append_frames(Epoch{1}, 2);
+  add_epoch(cut_lsn);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  get_or_throw(store_.write({.state = {.position = {Epoch{2}, applied_lsn}}}));
+  file_system_.flip_bit(kSegmentPath, cut_lsn.get_offset() - 1);
+  const auto storage = open_storage();
+  EXPECT_EQ(storage->get_end_position(), (Position{Epoch{2}, applied_lsn}));
+  EXPECT_EQ(storage->get_max_end_lsn(), Lsn::max());
+  EXPECT_EQ(consensus::describe_log_conflict(state_.record(), state_.record(), storage->get_end_position(),
+                                             storage->get_commit_lsn()),
+            "");
+  EXPECT_FALSE(storage->get_log().read_frames(cut_lsn, kMiB));
+}
+
 // Catches: trust_unproven_store
 TEST_F(NodeStorageTest, StoreOfAnEarlierEpochNeedsProofThatItIsNotVoid) {
   const Lsn applied_lsn = append_frames(Epoch{2}, 1);

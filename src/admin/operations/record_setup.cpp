@@ -84,8 +84,8 @@ std::string describe_possible_loss(const consensus::ClusterRecord& record,
   std::uint64_t end_lsn = 0;
   for (const consensus::NodeState& node : nodes) end_lsn = std::max(end_lsn, node.status.received_lsn());
   return fmt::format(
-      "POSSIBLE LOSS: {}. The nodes have epoch {} and log up to LSN {}; any write that was confirmed later "
-      "is lost.",
+      "POSSIBLE LOSS: {}. The nodes have epoch {} and log up to LSN {}. Each write beyond that LSN is lost, "
+      "and so is each write of a later epoch, whatever its LSN.",
       fmt::join(causes, "; "), record.epoch(), end_lsn);
 }
 

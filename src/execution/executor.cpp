@@ -69,6 +69,8 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     loading_reservations_ = due_reservations_ = nullptr;
     is_tick_due_ = false;
     last_write_position_ = {};
+    expiry_lsn_ = {};
+    dependencies_.published_state.reset_log_clock();
     started_barriers_.clear();
     completed_sequence_ = 0;
     started_ticket_ = dependencies_.published_state.get_completed_ticket();
@@ -114,7 +116,7 @@ void Executor::handle_tick(TimePoint now) {
 
 void Executor::execute_tick() {
   const log::FrameHeader next_frame = dependencies_.port.make_frame_header();
-  dependencies_.published_state.set_log_time_us(next_frame.unix_time_us);
+  dependencies_.published_state.set_log_time_us(next_frame.unix_time_us, now_);
   load_due_reservations(expirer_.start_pass(next_frame));
   if (!dependencies_.published_state.take_frame_request()) return;
   open_frame();
@@ -151,6 +153,8 @@ void Executor::run(TimePoint now) {
   if (!state_->is_primary && !queue_.empty()) {
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
   }
+  if (are_client_writes_stopped_)
+    refuse_queued_requests(TimePoint::max(), Outcome::kBusy, "BUSY this node is stopping");
   refuse_queued_requests(now_ - dependencies_.config.timeouts.max_queue_delay, Outcome::kBusy,
                          kQueueDelayError);
   if (sliced_write_.is_running()) sliced_write_.run_slice(queue_, now_);
@@ -343,8 +347,13 @@ void Executor::record_work(const Request& request, const RunSummary& summary) {
 void Executor::finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction) {
   if (!transaction.has_writes() || !state_->write_refusal.empty()) {
     finish_without_record(request, summary, transaction);
+  } else if (request.order.must_decide && request.order.is_undecided &&
+             !is_mutated("log_split_transaction")) {
+    // Otherwise: a transaction's SETTLE is late, its TRANSFER is logged, the link ends, another client
+    // settles the reservation, and the reply to the resend mixes two states.
+    refuse_request(request, Outcome::kWouldSplit, "BUSY the transaction would decide only some of its ids");
   } else if (const Result<Position> position = commit_transaction(transaction, get_payload_source(request))) {
-    request.position = last_write_position_ = *position;
+    request.position = *position;
     request.is_logged = true;
     return hold_reply(request, {.lsn = position->lsn}, summary.reply_bytes);
   } else {
@@ -357,6 +366,7 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
                                      const store::Transaction& transaction) {
   request.position = transaction.get_dependency();
   ReleaseCondition condition{.lsn = is_mutated("answer_retry_early") ? Lsn{} : request.position.lsn};
+  request.is_immutable = !summary.has_mutable_reply && !summary.has_expired_reply;
   if (state_->write_refusal.empty()) {
     if (summary.has_mutable_reply && !is_mutated("unlogged_write_without_barrier")) {
       // A key whose deletion has left the tail reads as absent without a position.
@@ -364,8 +374,8 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
       // Otherwise: a gateway's client gets UNKNOWN for an INCR that is logged, its next DEL changes nothing
       // and is answered first, and its next read lacks the INCR, which then commits after the DEL.
       if (request.order.is_forwarded() && !is_mutated("unlogged_write_overtakes_record")) {
-        request.position = std::max(request.position, last_write_position_);
-        condition.lsn = std::max(condition.lsn, last_write_position_.lsn);
+        request.position = std::max(request.position, get_log_end_position());
+        condition.lsn = std::max({condition.lsn, request.position.lsn, expiry_lsn_});
       }
       condition.barrier_sequence = dependencies_.published_state.get_next_ticket();
       request_barrier(condition.barrier_sequence);
@@ -373,12 +383,15 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
     // Otherwise: this node answers EXPIRED and fails, a successor with a slower clock logs a delayed copy of
     // the write, and that undoes what the client wrote in reliance on the error.
     if (summary.has_expired_reply) {
-      condition.lsn = frame_header_.lsn + 1;
+      condition.lsn = expiry_lsn_ = frame_header_.lsn + 1;
       is_frame_awaited_ = true;
+      // Otherwise: the client reads on a standby whether an earlier attempt was in time, and misses it.
+      request.position = std::max(request.position, get_log_end_position());
     }
   } else if (transaction.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
     // NOQUORUM would suggest that the id is unused, although its record may still be confirmed.
     if (summary.retried_lsn && !reply_gate_.is_met({.lsn = *summary.retried_lsn})) {
+      request.unconfirmed_position = request.position;
       return refuse_request(
           request, Outcome::kUnknown,
           "UNKNOWN the id is in the log, but the commit rule cannot be met: " + state_->write_refusal);
@@ -386,6 +399,11 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
     return refuse_request(request, Outcome::kNoQuorum, "NOQUORUM " + state_->write_refusal);
   }
   hold_reply(request, condition, summary.reply_bytes);
+}
+
+Position Executor::get_log_end_position() const {
+  const consensus::History& history = state_->history;
+  return std::max(last_write_position_, history.get_position(history.get_last_start_lsn()));
 }
 
 bool Executor::repeat_prefetch(Request& request) {
@@ -414,7 +432,9 @@ void Executor::open_frame() {
 Result<Position> Executor::commit_transaction(store::Transaction& transaction,
                                               const store::PayloadSource& payload_source) {
   open_frame();
-  return transaction.commit(frame_builder_, payload_source);
+  Result<Position> position = transaction.commit(frame_builder_, payload_source);
+  if (position) last_write_position_ = *position;
+  return position;
 }
 
 void Executor::seal_frame() {
@@ -456,8 +476,8 @@ void Executor::refuse_request(Request& request, Outcome outcome, std::string_vie
 void Executor::refuse_held_reply(const HeldReply& reply, std::string_view error_line) {
   held_reply_bytes_ -= reply.byte_count;
   reply.request->adopt_result();
-  reply.request->unconfirmed_position = reply.request->position;
-  refuse_request(*reply.request, Outcome::kUnknown, error_line);
+  reply.request->mark_unconfirmed(error_line);
+  return_request(reply.request, reply.thread_index);
 }
 
 void Executor::refuse_queued_requests(TimePoint max_queue_time, Outcome outcome,

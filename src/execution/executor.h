@@ -81,6 +81,8 @@ class Executor {
   void complete_barrier(std::uint64_t sequence);
   void expire_payloads(Lsn lsn);
   void log_meta_key(store::Key key, std::string value);
+  // For a primary that is stopping without a successor. Its own records are still logged.
+  void stop_client_writes() { are_client_writes_stopped_ = true; }
 
  private:
   using PrefetchHandler = StaleWrites::PrefetchHandler;
@@ -129,6 +131,8 @@ class Executor {
   void finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction);
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
+  // Covers every record that precedes the next write, whether or not it has committed.
+  Position get_log_end_position() const;
   // Returns false if a worker has to do it.
   bool repeat_prefetch(Request& request);
   // Returns the log time of the open frame, which it opens, if `request` may be logged and needs it.
@@ -162,7 +166,9 @@ class Executor {
   std::shared_ptr<ReservationExpirer::Batch> loading_reservations_;
   std::shared_ptr<ReservationExpirer::Batch> due_reservations_;
   bool is_tick_due_ = false;
-  Position last_write_position_;  // Of the last request that this epoch has logged.
+  bool are_client_writes_stopped_ = false;
+  Position last_write_position_;  // Of the last record that this epoch has logged.
+  Lsn expiry_lsn_;                // Inside the frame that the last EXPIRED of this epoch waits for.
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
   StaleWrites stale_writes_;

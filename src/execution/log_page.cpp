@@ -14,7 +14,8 @@ constexpr std::size_t kReadChunkBytes = 256 * kKiB;
 tl::unexpected<Error> make_trimmed_error(const CommittedLog& log, Position start, Lsn gap_lsn) {
   const Lsn next_lsn = log.find_retained_lsn(gap_lsn);
   const Result<log::Frame> frame = log.find_frame(next_lsn);
-  return make_error("TRIMMED the log after position {} is gone; this node's log continues at {}",
+  return make_error(ErrorCode::kNotFound,
+                    "TRIMMED the log after position {} is gone; this node's log continues at {}",
                     format_position(start),
                     frame ? "position " + format_position({frame->get_epoch(), next_lsn})
                           : fmt::format("LSN {}", next_lsn));
@@ -23,7 +24,7 @@ tl::unexpected<Error> make_trimmed_error(const CommittedLog& log, Position start
 // The segment may have been trimmed during the read.
 tl::unexpected<Error> make_read_error(const CommittedLog& log, Position start, Lsn lsn, const Error& cause) {
   if (log.is_trimmed(lsn)) return make_trimmed_error(log, start, lsn);
-  return make_error("ERR cannot read the log: {}", cause.message);
+  return make_error(ErrorCode::kIo, "cannot read the log: {}", cause.message);
 }
 
 bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
@@ -60,7 +61,10 @@ Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead&
         const Result<bool> has_expired_payload =
             ledger::write_log_transaction(writer, record.bytes, page.last_position, header.unix_time_us,
                                           payload_expiry_lsn, request.omits_payloads, find_dictionary);
-        if (!has_expired_payload) return tl::unexpected(has_expired_payload.error());
+        if (!has_expired_payload) {
+          return make_error(ErrorCode::kIo, "cannot decode the transaction at {}: {}",
+                            format_position(page.last_position), has_expired_payload.error().message);
+        }
         page.has_expired_payload |= *has_expired_payload;
         page.is_full = ++page.record_count == request.record_count || page.records.size() >= kFullPageBytes;
         if (page.is_full) return page;

@@ -14,7 +14,6 @@ namespace {
 using Outcome = Request::Outcome;
 
 constexpr std::size_t kMaxRetainedReadSetBytes = 1 * kMiB;
-constexpr std::string_view kErrorPrefix = "ERR ";
 constexpr std::int64_t kMaxAwaitedLogTimeUs = 500'000;  // LOG.POSITION does not wait for a later time.
 
 ReadStatus fail_read(Request& request, std::string_view error_line) {
@@ -22,14 +21,16 @@ ReadStatus fail_read(Request& request, std::string_view error_line) {
   return ReadStatus::kDone;
 }
 
-bool can_redirect(const consensus::ServingState& state) {
-  return !state.is_primary && !state.primary_client_address.empty();
+ReadStatus refuse_position(Request& request, Position position) {
+  return fail_read(request, fmt::format("BADPOSITION position {} is not in this cluster's history",
+                                        format_position(position)));
 }
 
-// `reason` is sent if there is no other node to name.
+// `reason` is sent if there is no other node to name. A node's address means nothing to a gateway's client.
 ReadStatus redirect_read(Request& request, const consensus::ServingState& state, std::string_view reason) {
-  request.refuse(Outcome::kRedirected, can_redirect(state) ? "REDIRECT " + state.primary_client_address
-                                                           : fmt::format("TRYAGAIN {}", reason));
+  request.names_primary = !state.is_primary && !state.primary_client_address.empty() && !request.is_forwarded;
+  request.refuse(Outcome::kRedirected, request.names_primary ? "REDIRECT " + state.primary_client_address
+                                                             : fmt::format("TRYAGAIN {}", reason));
   return ReadStatus::kDone;
 }
 
@@ -135,8 +136,17 @@ ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, st
 
   ReadState& read = *request.read;
   read.wait.reset();
+  // A scan's snapshot was readable at its first page, and no other node has it.
+  if (is_scan_continuation(read) && !read.after_position) return read_scan(request, state, mode);
   if (!state.serving->is_readable) {
     return redirect_read(request, *state.serving, "this node is starting or catching up and serves no reads");
+  }
+  // Otherwise: INCR gets UNKNOWN, the client's next GET misses it, and it commits afterwards.
+  if (database_.get_visible_lsn() < read.undecided_position.lsn &&
+      state.serving->history.check_position(read.undecided_position) != consensus::History::Validity::kVoid) {
+    if (state.serving->is_primary)
+      return start_wait(request, state, {.visible_lsn = read.undecided_position.lsn});
+    return redirect_read(request, *state.serving, "an earlier write of this connection is undecided");
   }
   if (read.min_position != Position{}) {
     if (const auto status = await_position(request, state, read.min_position)) {
@@ -145,7 +155,7 @@ ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, st
     }
   }
   if (read.after_position) {
-    if (const auto status = await_position(request, state, *read.after_position)) return *status;
+    if (const auto status = await_client_position(request, state, *read.after_position)) return *status;
   }
   if (read.log_read) return read_log(request, state, mode);
   if (read.history) return read_history(request, state, mode);
@@ -165,6 +175,7 @@ void Reader::expire_read(Request& request, const StateSnapshot& state) const {
     redirect_read(request, *state.serving, "this node stopped waiting before a transaction arrived");
   } else if (wait.is_for_new_records) {
     resp::Writer(request.reply).write_array_header(0);
+    request.position = request.read->log_read->position;
   } else {
     redirect_read(request, *state.serving,
                   wait.is_for_barrier
@@ -195,10 +206,7 @@ std::optional<ReadStatus> Reader::await_position(Request& request, const StateSn
   const Validity validity = history.check_position(position);
   const bool is_beyond_primary_log = state.serving->is_primary && validity == Validity::kValid &&
                                      position.lsn > database_.get_replayed_lsn();
-  if (validity == Validity::kVoid || is_beyond_primary_log) {
-    return fail_read(request, fmt::format("BADPOSITION position {} is not in this cluster's history",
-                                          format_position(position)));
-  }
+  if (validity == Validity::kVoid || is_beyond_primary_log) return refuse_position(request, position);
   // An epoch that `history` does not know yet may have voided `position` and reused its LSN.
   const Position visible = database_.get_visible_position();
   if (validity == Validity::kFuture || visible.epoch > history.get_last_epoch()) {
@@ -207,6 +215,18 @@ std::optional<ReadStatus> Reader::await_position(Request& request, const StateSn
   if (visible.lsn < position.lsn && !is_mutated("read_before_position"))
     return start_wait(request, state, {.visible_lsn = position.lsn});
   return std::nullopt;
+}
+
+// A barrier proves that no later epoch had confirmed anything when the request arrived. It may have completed
+// in an epoch that `state` does not know yet.
+std::optional<ReadStatus> Reader::await_client_position(Request& request, const StateSnapshot& state,
+                                                        Position position) const {
+  if (state.serving->is_primary && position.epoch > state.serving->history.get_last_epoch()) {
+    if (published_state_.get_completed_ticket() < request.read->barrier_ticket)
+      return start_wait(request, state, {.is_for_barrier = true});
+    if (published_state_.is_current(state)) return refuse_position(request, position);
+  }
+  return await_position(request, state, position);
 }
 
 // If this returns true, the state that is read afterwards is as fresh as the client asked.
@@ -228,8 +248,11 @@ ReadStatus Reader::await_latest_state(Request& request, const StateSnapshot& sta
   return start_wait(request, state, {.is_for_barrier = true});
 }
 
+// A standby acknowledges log before it replays it, and a clause at a lower level, or an earlier epoch's rule,
+// counts that. The end of its log bounds its acknowledgements at every level.
 Lsn Reader::get_max_acked_lsn(const consensus::ServingState& state) const {
-  return std::max(state.inherited_lsn, database_.get_replayed_lsn());
+  const bool counts_all_levels = is_replayed_standby(state) && !is_mutated("bound_reads_by_replayed_log");
+  return std::max(state.inherited_lsn, counts_all_levels ? log_.get_end_lsn() : database_.get_replayed_lsn());
 }
 
 // This standby's acknowledgement may already have confirmed a write that it does not know to be committed, or
@@ -253,8 +276,9 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   const bool is_latest = has_latest_state(*request.read, *state.serving);
   if (!is_latest && !is_transfer_lookup(request)) return await_latest_state(request, state);
 
-  // Until then, the tail does not show which keys the inherited log changes.
-  const bool is_inherited_log_replayed = database_.get_replayed_lsn() >= state.serving->inherited_lsn;
+  // Until then, the tail does not show which keys the acknowledged log changes.
+  const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
+  const bool is_acked_log_replayed = database_.get_replayed_lsn() >= acked_lsn;
   const bool can_be_large = mode == store::IoMode::kBlocking && request.is_on_bulk_worker;
   store::ReadSet large_keys;  // No thread retains its memory.
   store::ReadSet& keys = can_be_large ? large_keys : get_scratch_keys();
@@ -269,7 +293,7 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   if (!is_transfer_lookup(request) || !keys.get_version(0).value) {
     if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
     // Every write changes the position.
-    const bool is_limited_to_keys = is_inherited_log_replayed && !request.has_position_step();
+    const bool is_limited_to_keys = is_acked_log_replayed && !request.has_position_step();
     const Lsn write_lsn = is_limited_to_keys ? find_uncommitted_lsn(keys) : get_max_acked_lsn(*state.serving);
     if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn);
         wait && !is_mutated("read_before_replayed_write"))
@@ -306,7 +330,7 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
     if (log.needs_archive()) return defer_archive_read(request);
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
-    if (!bytes && can_repeat) return redirect_read(request, *state.serving, bytes.error().message);
+    if (!bytes && can_repeat) return report_missing_log(request, state, {bytes.error().message});
     if (bytes && !*bytes) {
       const auto expiry = database_.read_payload_expiry(mode);
       request.expiry_position = expiry ? expiry->value().position : database_.get_visible_position();
@@ -326,7 +350,7 @@ std::optional<ReadStatus> Reader::await_whole_state(Request& request, const Stat
 ReadStatus Reader::read_history(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ledger::HistoryQuery& query = *request.read->history;
   for (const std::optional<Position>& position : {query.after, query.until}) {
-    if (const auto status = position ? await_position(request, state, *position) : std::nullopt)
+    if (const auto status = position ? await_client_position(request, state, *position) : std::nullopt)
       return *status;
   }
   if (const auto status = query.until ? std::nullopt : await_whole_state(request, state)) return *status;
@@ -349,7 +373,7 @@ ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& 
   const CommittedLog log(log_, archived_log_, request.may_read_archive);
   const auto position = find_position_at_time(log, time_us, visible_lsn);
   if (log.needs_archive()) return defer_archive_read(request);
-  if (!position) return fail_log_read(request, state, position.error().message);
+  if (!position) return fail_log_read(request, state, position.error());
   if (*position) {
     request.position = **position;
     resp::Writer(request.reply).write_position(request.position);
@@ -357,7 +381,7 @@ ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& 
   }
   if (!serving.is_primary) return redirect_read(request, serving, "this node's log does not reach that time");
   // No other node could answer either, so a gateway must not hold the request.
-  if (time_us - kMaxAwaitedLogTimeUs > published_state_.get_log_time_us())
+  if (time_us - kMaxAwaitedLogTimeUs > published_state_.estimate_log_time_us(request.read->attempt_time))
     return fail_read(request, fmt::format("TRYAGAIN log time has not passed {} yet", time_us));
   published_state_.request_frame();
   return start_wait(request, state, {.visible_lsn = visible_lsn + 1});
@@ -405,22 +429,39 @@ void Reader::write_scan_page(Request& request, const consensus::ServingState& st
   request.position = page->position;
 }
 
-// Another node may have an intact copy of the log that this one cannot read.
-ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
-                                 std::string_view error_line) const {
-  if (!error_line.starts_with(kErrorPrefix)) return fail_read(request, error_line);
-  const std::optional<ReadState::LogRead>& log_read = request.read->log_read;
-  if (log_read && last_unreadable_lsn_.exchange(log_read->position.lsn) != log_read->position.lsn) {
-    spdlog::error("LOG.READ {} failed: {}", format_position(log_read->position), error_line);
+// Invariant: any committed state from `request.position` on is fresh enough for the request, so a gateway may
+// send it to a standby, which may have more of the log or an intact copy.
+ReadStatus Reader::report_missing_log(Request& request, const StateSnapshot& state,
+                                      const Error& error) const {
+  const Position position = std::max(request.position, database_.get_visible_position());
+  if (error.code == ErrorCode::kNotFound) {
+    fail_read(request, error.message);
+  } else {
+    redirect_read(request, *state.serving, error.message);
   }
-  return redirect_read(request, *state.serving, error_line.substr(kErrorPrefix.size()));
+  request.lacks_log = true;
+  if (request.is_forwarded) request.position = position;
+  return ReadStatus::kDone;
+}
+
+ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state, const Error& error) const {
+  if (error.code == ErrorCode::kOther) return fail_read(request, error.message);
+  const std::optional<ReadState::LogRead>& log_read = request.read->log_read;
+  if (error.code == ErrorCode::kIo && log_read &&
+      last_unreadable_lsn_.exchange(log_read->position.lsn) != log_read->position.lsn)
+    spdlog::error("LOG.READ {} failed: {}", format_position(log_read->position), error.message);
+  return report_missing_log(request, state, error);
 }
 
 ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ReadState::LogRead& log_read = *request.read->log_read;
-  if (const auto status = await_position(request, state, log_read.position)) return *status;
-  if (const auto status = log_read.until ? await_position(request, state, *log_read.until) : std::nullopt)
+  if (const auto status = await_client_position(request, state, log_read.position)) return *status;
+  if (const auto status =
+          log_read.until ? await_client_position(request, state, *log_read.until) : std::nullopt)
     return *status;
+  // Otherwise: a primary that is cut off with its gateway reports the end of a log that its successor has
+  // extended. A full page is the same in every later state.
+  const bool can_end_log = !request.read->needs_latest_log || has_latest_state(*request.read, *state.serving);
   const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
   const Lsn visible_lsn = database_.get_visible_lsn();
   LogPage page{.last_position = log_read.position};
@@ -433,10 +474,15 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     auto result = read_log_page(log, log_read, visible_lsn, expiry->value().lsn, request.version,
                                 dictionaries_.make_finder(mode));
     if (log.needs_archive()) return defer_archive_read(request);
-    if (!result) return fail_log_read(request, state, result.error().message);
+    if (!result && !can_end_log) return await_latest_state(request, state);  // See report_missing_log.
+    if (!result) {
+      request.read->retained_lsn = log.find_retained_lsn(log_read.position.lsn);
+      return fail_log_read(request, state, result.error());
+    }
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;
   }
+  if (!page.is_full && !can_end_log) return await_latest_state(request, state);
   // An empty page would tell the consumer that it has seen every commit.
   const bool is_at_end = page.record_count == 0 && !page.is_full;
   if (is_at_end && !get_stale_reason(state).empty()) return redirect_stale_read(request, state);

@@ -49,12 +49,15 @@ class Reader {
  private:
   bool has_latest_state(const ReadState& read, const consensus::ServingState& state) const;
   ReadStatus await_latest_state(Request& request, const StateSnapshot& state) const;
-  // No process of this node has acknowledged log beyond the result at `replayed`.
+  // A read on a standby must reflect the confirmed writes below the result.
   Lsn get_max_acked_lsn(const consensus::ServingState& state) const;
 
   // These return nullopt if the read may proceed.
   std::optional<ReadStatus> await_position(Request& request, const StateSnapshot& state,
                                            Position position) const;
+  // For a position that the client has named, and that may be from another cluster.
+  std::optional<ReadStatus> await_client_position(Request& request, const StateSnapshot& state,
+                                                  Position position) const;
   // The read shows the state at `visible_lsn`, and no acknowledged write beyond `write_lsn` can change it.
   static std::optional<ReadStatus> await_replayed_write(Request& request, const StateSnapshot& state,
                                                         Lsn visible_lsn, Lsn write_lsn);
@@ -68,7 +71,10 @@ class Reader {
   ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   void write_scan_page(Request& request, const consensus::ServingState& state) const;
   ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;
-  ReadStatus fail_log_read(Request& request, const StateSnapshot& state, std::string_view error_line) const;
+  ReadStatus fail_log_read(Request& request, const StateSnapshot& state, const Error& error) const;
+  // Refuses a read that is fresh enough, because this node has trimmed its log (ErrorCode::kNotFound) or
+  // cannot read it.
+  ReadStatus report_missing_log(Request& request, const StateSnapshot& state, const Error& error) const;
 
   const store::Database& database_;
   const log::Log& log_;

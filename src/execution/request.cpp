@@ -54,7 +54,9 @@ bool Request::is_loaded(const store::ReadSet& read_set) const {
 }
 
 bool Request::has_missing_payload() const {
-  return outcome == Outcome::kSucceeded && std::ranges::any_of(steps, [](const Step& step) {
+  const bool needs_reply = outcome == Outcome::kSucceeded ||
+                           (outcome == Outcome::kUnknown && is_executed && is_forwarded && is_exec);
+  return needs_reply && std::ranges::any_of(steps, [](const Step& step) {
            return step.reply.get_missing_payload() != nullptr;
          });
 }
@@ -111,6 +113,27 @@ void Request::refuse(Outcome refusal, std::string_view error_line) {
   resp::Writer(reply).write_error(error_line);
 }
 
+void Request::mark_unconfirmed(std::string_view error_line) {
+  unconfirmed_position = position;
+  unconfirmed_outcome = outcome;
+  refuse(Outcome::kUnknown, error_line);
+}
+
+void Request::restore_result() {
+  position = unconfirmed_position;
+  outcome = unconfirmed_outcome;
+  reply.clear();
+}
+
+// A repetition reads later versions too, such as the last change of an account that it created.
+Position Request::get_transaction_position(Position session_position) const {
+  if (is_logged) return position;
+  if (!is_immutable) return session_position;
+  Position deciding_position;
+  for (const Step& step : steps) deciding_position = std::max(deciding_position, step.reply.position);
+  return deciding_position;
+}
+
 void Request::write_reply(std::string& output, Position session_position) const {
   if (!reply.empty()) {
     output += reply;
@@ -120,13 +143,15 @@ void Request::write_reply(std::string& output, Position session_position) const 
   if (kind == Kind::kPosition) return writer.write_position(session_position);
   if (outcome == Outcome::kAborted) return writer.write_null_array();
   if (is_exec) writer.write_array_header(steps.size());
+  const Position transaction_position =
+      is_exec ? get_transaction_position(session_position) : session_position;
   for (const Step& step : steps) {
     switch (step.kind) {
       case Step::Kind::kCommand:
         ledger::write_reply(writer, step.reply, position);
         break;
       case Step::Kind::kPosition:
-        writer.write_position(is_logged ? std::max(position, expiry_position) : session_position);
+        writer.write_position(transaction_position);
         break;
       case Step::Kind::kConstant:
         output.append(step.bytes.get(), step.byte_count);

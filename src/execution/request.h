@@ -76,7 +76,13 @@ struct ReadState {
   // From a gateway: the read waits for this position too, and is otherwise as fresh as it would be without
   // it.
   Position min_position;
+  // A write of this connection got UNKNOWN with this position. The read waits until it is committed or void.
+  Position undecided_position;
   bool allows_standby = false;  // The connection sent READONLY.
+  // A gateway's plain LOG.READ: only a primary that has confirmed its epoch may report the end of the log.
+  bool needs_latest_log = false;
+  Lsn retained_lsn;        // After TRIMMED: where this node's log continues.
+  TimePoint attempt_time;  // When the current attempt started.
   std::uint64_t barrier_ticket = 0;
   std::optional<ledger::ScanRequest> scan;
   std::optional<ledger::HistoryQuery> history;
@@ -115,8 +121,9 @@ struct Request {
     kUnknown,
     kRedirected,
     kUnknownCursor,
-    // Only a gateway gets these three. See frontend::link::Verdict.
+    // Only a gateway gets these four. See frontend::link::Verdict.
     kOutOfOrder,
+    kWouldSplit,
     kTooLarge,
     kVoidPosition,
   };
@@ -127,6 +134,7 @@ struct Request {
   // request.
   void adopt_result();
   bool is_loaded(const store::ReadSet& read_set) const;
+  // True if a payload must be loaded before the reply. A gateway also needs the reply of an unconfirmed EXEC.
   bool has_missing_payload() const;
   bool has_position_step() const;
   std::int64_t get_earliest_deadline_us() const;
@@ -139,6 +147,12 @@ struct Request {
   std::size_t count_reply_bytes() const;  // At least what write_reply sends.
   std::size_t count_reply_memory_bytes() const;
   void refuse(Outcome refusal, std::string_view error_line);
+  // For a write that has executed, and that the executor stops waiting for.
+  void mark_unconfirmed(std::string_view error_line);
+  // Undoes mark_unconfirmed, so that write_reply gives the reply that the execution computed.
+  void restore_result();
+  // What POSITION inside MULTI returns: the record that decided the transaction, if one did.
+  Position get_transaction_position(Position session_position) const;
   // `session_position` is the newest position that the connection has written or read, this request included.
   void write_reply(std::string& output, Position session_position) const;
 
@@ -153,6 +167,13 @@ struct Request {
   bool is_large = false;           // It has too many keys or bytes for a thread that serves small requests.
   bool is_on_bulk_worker = false;  // Only there may a read load more than kMaxSmallRequestBytes.
   bool may_read_archive = false;   // It goes to the workers that may wait for an archive.
+  bool is_forwarded = false;       // A gateway has sent it.
+  bool is_immutable = false;   // A write that logged nothing, and whose replies all come from decided ids.
+  bool names_primary = false;  // With Outcome::kRedirected: the error is REDIRECT, and not TRYAGAIN.
+  // The read was fresh enough, but this node has trimmed its log (Outcome::kFailed) or cannot read it
+  // (Outcome::kRedirected). Another node may have that log.
+  bool lacks_log = false;
+  Outcome unconfirmed_outcome = Outcome::kSucceeded;  // After mark_unconfirmed: what `outcome` was.
   std::uint32_t max_reply_bytes = 0;  // A gateway's limit, or 0. A longer reply becomes Outcome::kTooLarge.
   std::uint32_t thread_index = 0;
   store::ReadSet::Index first_key_index = 0;

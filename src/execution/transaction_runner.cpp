@@ -32,6 +32,15 @@ std::optional<bool> has_failed_check(const Request& request, store::Transaction&
   return false;
 }
 
+// Invariant: a write with an id may be resent unseen only if it has decided that id for good, because only
+// then does each later execution find the same record. EXPIRED and an absent reservation decide nothing.
+// Otherwise: SETTLE r finds no reservation or is late, the client's next write commits, the link ends,
+// another client reserves or ends r, and the resent SETTLE reports an outcome that follows that next write.
+bool leaves_id_undecided(const ledger::Command& command, const ledger::Reply& reply) {
+  return command.is_decided_by_id() && reply.effect != ledger::Effect::kLogged &&
+         reply.effect != ledger::Effect::kImmutable && !is_mutated("follow_undecided_write");
+}
+
 }  // namespace
 
 std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction,
@@ -65,10 +74,7 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
     is_stale |= !reply;
     if (!reply) continue;
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
-    // Otherwise: SETTLE r finds no reservation, the client's next write commits, the link ends, another
-    // client reserves r, and the resent SETTLE moves money after that next write.
-    request.order.is_undecided |= reply->effect == ledger::Effect::kReadOnly &&
-                                  step.command.is_decided_by_id() && !is_mutated("follow_undecided_write");
+    request.order.is_undecided |= leaves_id_undecided(step.command, *reply);
     summary.has_expired_reply |= reply->effect == ledger::Effect::kExpired;
     if (reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
         reply->position != store::kPendingPosition)

@@ -18,8 +18,10 @@ struct WriteOrder {
   std::uint64_t previous_number = 0;  // 0 if the client has no earlier write in flight.
   // The client's last executed number, which only the executor uses. Null for a direct connection.
   std::uint64_t* executed_number = nullptr;
-  // True if the write has an id and has not decided it: a SETTLE or RETURN found no transfer to refer to. The
-  // writes in flight behind it are then refused, so the gateway resends them once it has this write's reply.
+  // The gateway resends this transaction if its link ends, so it may be logged only if it decides every id.
+  bool must_decide = false;
+  // Set by run_request: the write has left one of its ids undecided. The writes in flight behind it are then
+  // refused, so the gateway resends them once it has this write's reply.
   bool is_undecided = false;
 
   bool is_forwarded() const { return executed_number != nullptr; }

@@ -364,7 +364,12 @@ Output Interpreter::run_connection_command(const SessionCommand& command, const 
 
 Output Interpreter::queue_step(Step step, const Input& input) {
   if (multi_->has_error) return answer_status(input.reply, "QUEUED");
-  multi_->byte_count += count_step_bytes(step);
+  // Otherwise: commands with many short options pass this limit, exceed link::kMaxRequestFrameBytes, and make
+  // the primary close the links of all the gateway's clients.
+  std::size_t wire_bytes = 0;
+  for (const std::string_view argument : input.arguments)
+    wire_bytes += resp::count_bulk_string_bytes(argument.size());
+  multi_->byte_count += std::max(count_step_bytes(step), wire_bytes);
   if (multi_->byte_count > kMaxQueuedCommandBytes) {
     return reject_command(input, fmt::format("ERR the transaction exceeds the limit of {} bytes of memory",
                                              kMaxQueuedCommandBytes));

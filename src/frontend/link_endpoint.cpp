@@ -12,8 +12,13 @@ constexpr resp::RequestLimits kForwardedLimits{.max_argument_bytes = link::kMaxR
 
 }  // namespace
 
-LinkEndpoint::LinkEndpoint(Host& host, const ServerContext& server, std::string user)
-    : host_(host), server_(server), user_(std::move(user)), interpreter_(server), parser_(kForwardedLimits) {}
+LinkEndpoint::LinkEndpoint(Host& host, const ServerContext& server, std::string user, FeatureLevel level)
+    : host_(host),
+      server_(server),
+      user_(std::move(user)),
+      level_(level),
+      interpreter_(server),
+      parser_(kForwardedLimits) {}
 
 Result<std::span<char>> LinkEndpoint::handle_frames(std::span<char> input, std::string& output) {
   while (true) {
@@ -107,13 +112,15 @@ Result<> LinkEndpoint::handle_request(const link::Request& header, std::span<cha
   }
 
   Request& request = *output->request;
+  request.is_forwarded = true;
   request.max_reply_bytes = header.max_reply_bytes;
   if (request.kind == Request::Kind::kWrite) {
     if (header.client_index >= executed_numbers_.size()) executed_numbers_.resize(header.client_index + 1);
     request.order = {header.epoch, header.number, header.previous_number,
-                     &executed_numbers_[header.client_index]};
+                     &executed_numbers_[header.client_index], header.must_decide != 0};
   } else if (request.read) {
     request.read->min_position = header.min_position;
+    request.read->needs_latest_log = level_ >= link::kResultLevel && header.allows_standby == 0;
   }
   host_.add_request(header, std::move(output->request));
   return {};
@@ -147,6 +154,8 @@ Result<Interpreter::Output> LinkEndpoint::interpret_commands(const link::Request
 void LinkEndpoint::write_status(std::string& output, std::uint64_t ping_number) {
   const execution::StateSnapshot& state = host_.get_state();
   const consensus::ServingState& serving = *state.serving;
+  if (!reported_state_version_ && level_ >= link::kResultLevel)
+    link::write_frame(output, link::Level{level_});
   reported_state_version_ = state.version;
   link::write_frame(output,
                     link::Status{.ping_number = ping_number,

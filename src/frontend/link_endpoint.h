@@ -35,8 +35,10 @@ class LinkEndpoint {
     virtual SessionMetrics& get_counters() = 0;
   };
 
-  // `user` is the gateway's own. This object must outlive its requests.
-  LinkEndpoint(Host& host, const ServerContext& server, std::string user);
+  // `user` is the gateway's own, and `level` the link's. This object must outlive its requests.
+  LinkEndpoint(Host& host, const ServerContext& server, std::string user, FeatureLevel level);
+
+  FeatureLevel get_level() const { return level_; }
 
   // Handles the complete frames, and returns the rest of `input`. After an error, close the connection.
   Result<std::span<char>> handle_frames(std::span<char> input, std::string& output);
@@ -61,6 +63,7 @@ class LinkEndpoint {
   Host& host_;
   const ServerContext& server_;
   const std::string user_;
+  const FeatureLevel level_;
   Interpreter interpreter_;
   resp::RequestParser parser_;
   std::string reply_;

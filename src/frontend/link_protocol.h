@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "base/encoding.h"
+#include "base/feature_level.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -21,6 +22,10 @@ namespace sitelog::frontend::link {
 inline constexpr std::string_view kOpenCommand = "GATEWAY.LINK";
 // Inside a forwarded MULTI: queues its argument, a reply that the gateway has computed.
 inline constexpr std::string_view kConstantCommand = "GATEWAY.REPLY";
+
+// The level of a link is the lower of the two releases' highest levels. "From kResultLevel on" marks what a
+// link of this level has, and one of level 1 lacks.
+inline constexpr FeatureLevel kResultLevel = FeatureLevel::kVerifiedCopies;
 
 inline constexpr std::size_t kMaxRequestFrameBytes = 48 * kMiB;  // A full MULTI queue and its watches.
 inline constexpr std::size_t kMaxReplyFrameBytes = 128 * kMiB;
@@ -40,7 +45,8 @@ enum class FrameType : std::uint32_t {
   kCancel,
   kStatus,
   kLoginResult,
-  kReply
+  kReply,
+  kLevel
 };
 
 struct FrameHeader {
@@ -88,7 +94,9 @@ struct Request {
   // connection.
   std::uint32_t max_reply_bytes = 0;
   std::uint16_t watch_count = 0;
-  std::uint8_t is_resp3 = 0;
+  std::uint8_t is_resp3 : 4 = 0;
+  // From kResultLevel on: see execution::WriteOrder::must_decide, and Verdict::kWouldSplit.
+  std::uint8_t must_decide : 4 = 0;
   std::uint8_t allows_standby = 0;  // The client has sent READONLY.
 };
 
@@ -99,6 +107,12 @@ struct Cancel {
 };
 
 // ---- From the node ----
+
+// From kResultLevel on, it precedes the first Status.
+struct Level {
+  static constexpr FrameType kType = FrameType::kLevel;
+  FeatureLevel level{};  // Of the link.
+};
 
 // Answers a Ping. After the first Ping, the node also sends it at each change of its state. The body is the
 // client address of another node that is the primary, if one is known.
@@ -136,9 +150,16 @@ enum class Verdict : std::uint16_t {
   kVoidPosition,     // `min_position` is not in the cluster's history.
   kUnknownCursor,    // This node has no such scan.
   // These are writes that executed and were not confirmed.
-  kUnlogged,     // It changed nothing.
+  // It changed nothing. From kResultLevel on, the body is its reply and `position` what it read, which hold
+  // if the epoch confirms a later write that is not immutable.
+  kUnlogged,
   kUnconfirmed,  // Its record ends at `position`. The body is its reply if that position commits.
   kUnknown,
+  // From kResultLevel on. These had no effect.
+  kWouldSplit,  // The transaction has `must_decide`, and would log a record without deciding all its ids.
+  // This node lacks log that another node may have. Every state from `position` on is fresh enough.
+  kTrimmed,     // The body starts with the Lsn at which this node's log continues.
+  kUnreadable,  // A write with this verdict is a TRANSFER.RESOLVE that has found a transfer.
 };
 
 struct Reply {
@@ -149,7 +170,8 @@ struct Reply {
   std::uint32_t window_bytes = 0;
   Verdict verdict{};
   std::uint16_t is_latest_position = 0;  // POSITION may return `position` without a read.
-  std::uint32_t reserved = 0;
+  // From kResultLevel on: the write only repeated decided ids, so its answer confirms no earlier write.
+  std::uint32_t is_immutable = 0;
 };
 
 // ---- Framing ----

@@ -12,6 +12,6 @@ link::Verdict classify_refusal(execution::Request::Outcome outcome, const consen
 
 // Completes `header`, whose position is the client's, and appends the frame for the finished `request`.
 void write_link_reply(std::string& output, link::Reply header, execution::Request& request,
-                      const consensus::ServingState& state);
+                      const consensus::ServingState& state, FeatureLevel link_level);
 
 }  // namespace sitelog::frontend

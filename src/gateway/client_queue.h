@@ -31,14 +31,14 @@ class QueueHost {
 //
 // Invariants:
 //  1. The attempts in flight are on one link, which answers them in order, and no write is behind a read. So
-//  a read
-//     that is resent cannot see a later write.
+//     a read that is resent cannot see a later write.
 //  2. After an attempt that does not finish its operation, nothing is sent until every attempt in flight has
-//  ended.
-//     The operations that are not done are then sent again in order.
-//  3. A write that may have had an effect is executed again only if it is idempotent, and is never answered
-//  with an
-//     error that means "no effect".
+//     ended. The operations that are not done are then sent again in order.
+//  3. A write that may have had an effect is executed again only if it is repeatable, and is never answered
+//     with an error that means "no effect".
+//  4. Every read carries the newest position of any answer. After UNKNOWN, it first waits until that write is
+//     decided, and so does the end of a discarded queue.
+//  5. A read fails only with a verdict that holds on every node, or when no node is left to ask.
 // Of the writes in flight, a prefix executes (execution/write_order.h), and a failover keeps a prefix of
 // that. So if a resent write has an effect, no later write has had one.
 class ClientQueue {
@@ -66,7 +66,8 @@ class ClientQueue {
   void stop_blocking();
   // The client has ended its input. From now on, an operation that would have to wait fails instead.
   void stop_holding();
-  // The client has gone. Sends nothing more, and drops each operation once it is not in flight.
+  // The client has gone. Drops each operation once it is not in flight. Go on calling send_operations until
+  // is_empty(), which then means that each of the client's writes is decided.
   void discard_operations();
 
   bool is_empty() const { return operations_.empty(); }
@@ -88,8 +89,7 @@ class ClientQueue {
   // Since when the client has waited for a node without an answer, if it has.
   std::optional<TimePoint> get_hold_start_time() const { return hold_start_time_; }
   TimePoint get_retry_time() const { return retry_time_; }
-  // True if a node has left an attempt without a reply for the hold timeout. The host then abandons its
-  // links.
+  // True if a node has left an attempt without a reply for too long. The host then abandons its links.
   bool is_stuck(TimePoint now) const;
   // Returns true if a write has expired since the last call.
   bool take_write_expiry() { return std::exchange(has_expired_write_, false); }
@@ -107,19 +107,27 @@ class ClientQueue {
   void handle_write_reply(Operation& operation, const link::Reply& reply, std::string_view body);
   void handle_read_reply(Operation& operation, const link::Reply& reply, std::string_view body);
   void handle_large_reply(const Operation& operation);
-  void skip_scan_node(Operation& operation);
-  bool try_other_log_holder(Operation& operation);
-  bool is_cursor_lost(const Operation& operation) const;
+  void handle_read_refusal(Operation& operation, const link::Reply& reply, std::string_view body);
+  void handle_missing_log(Operation& operation, const link::Reply& reply, std::string_view body);
+  // Makes a search go on with the next node. `is_lacking` excludes this one from later rounds.
+  void skip_node(Operation& operation, bool is_lacking);
+  void handle_void_position(Operation& operation);
+  void handle_barrier_reply(Operation& operation, const link::Reply& reply, std::string_view body);
   void handle_probe_reply(Operation& operation, const link::Reply& reply);
   void handle_unknown_outcome(Operation& operation, std::string_view reason);
   void answer_operation(Operation& operation, const link::Reply& reply, std::string_view body);
   void finish_operation(Operation& operation, std::string_view reply);
   void fail_operation(Operation& operation, std::string_view error_line);
+  // True if POSITION needs no read.
+  bool can_answer_position() const;
+  // Takes back the answers to POSITION that were given ahead of an operation that is not done.
+  void reopen_positions();
   // Keeps the error of a refusal, and delays the next attempt.
   void record_refusal(Operation& operation, const link::Reply& reply, std::string_view body);
 
   // Runs when the last attempt in flight has ended, if any did not finish its operation.
   void restart_sending(TimePoint now);
+  void resolve_unlogged_writes();
   void hold_operations(TimePoint now);
   void end_hold();
   void expire_operations();
@@ -146,6 +154,7 @@ class ClientQueue {
   ReplyWindow reply_window_;
   TimePoint progress_time_;  // When an attempt last ended, or the first was sent.
   bool is_probing_ = false;
+  bool is_awaiting_barrier_ = false;
   bool is_draining_ = false;   // See invariant 2.
   bool is_disrupted_ = false;  // An attempt was refused or lost, as opposed to being redirected.
 
@@ -161,9 +170,12 @@ class ClientQueue {
   bool has_expired_write_ = false;
   bool is_rejected_ = false;
 
-  Position position_;              // The newest in the replies that take_replies has returned.
-  Position min_position_;          // The newest in any answer.
-  bool has_own_position_ = false;  // See node::Pipeline.
+  Position position_;                   // The newest in the replies that take_replies has returned.
+  Position min_position_;               // The newest in any answer.
+  Epoch position_epoch_{};              // The newest whose history is known to have min_position_.
+  bool has_own_position_ = false;       // See node::Pipeline.
+  bool needs_barrier_ = false;          // min_position_ may not cover what the client has written or read.
+  std::uint64_t credential_index_ = 0;  // Of the last write.
 };
 
 }  // namespace sitelog::gateway

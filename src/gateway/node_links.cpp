@@ -17,7 +17,8 @@ constexpr Duration kPingInterval = 100ms;
 constexpr Duration kPrimarySilenceTimeout = 6s;
 // A standby's reads can go elsewhere at once.
 constexpr Duration kStandbySilenceTimeout = 300ms;
-constexpr Duration kBulkSilenceTimeout = 30s;  // The node serves that lane at a low priority.
+// The node serves that lane at a low priority. Half of the hold timeout must remain for a resend.
+constexpr Duration kMinBulkSilenceTimeout = 15s;
 // A primary that knows of its demotion reports where its unconfirmed writes are within this time.
 constexpr Duration kDepositionTimeout = 20ms;
 // A replaced primary that has been silent for this long is left at once.
@@ -51,6 +52,7 @@ void NodeLinks::finish_dial(std::uint32_t node_index, const std::optional<Connec
   SITELOG_CHECK(node.is_dialing && node.links.empty(), "address={}", node.address);
   node.is_dialing = false;
   node.failure_time = dependencies_.now;
+  node.level = FeatureLevel::kInitial;  // A node of that level announces none.
   node.claim = {.is_settled = !connection_ids};
   if (!connection_ids) return;
   for (std::size_t lane = 0; lane < link::kLaneCount; ++lane) {
@@ -138,7 +140,8 @@ bool NodeLinks::is_silent(const Link& checked, Duration timeout) const {
 }
 
 Duration NodeLinks::get_silence_timeout(std::uint32_t node_index, std::size_t lane) const {
-  if (static_cast<link::Lane>(lane) == link::Lane::kBulk) return kBulkSilenceTimeout;
+  if (static_cast<link::Lane>(lane) == link::Lane::kBulk)
+    return std::max(kMinBulkSilenceTimeout, dependencies_.hold_timeout / 2);
   const link::Status* status = routes_.get_status(node_index);
   return status == nullptr || status->is_primary != 0 ? kPrimarySilenceTimeout : kStandbySilenceTimeout;
 }
@@ -201,6 +204,11 @@ Result<> NodeLinks::handle_frame(std::uint32_t node_index, Link& source, link::F
       handle_login_result(node_index, *result);
       return {};
     }
+  } else if (frame.type == link::FrameType::kLevel) {
+    if (const auto announced = frame.take_message<link::Level>()) {
+      nodes_[node_index].level = announced->level;
+      return {};
+    }
   } else if (frame.type == link::FrameType::kFence) {
     if (const auto fence = frame.take_message<link::Fence>()) {
       fences_.acknowledge_fence(fence->connection_id);
@@ -238,7 +246,7 @@ void NodeLinks::handle_status(std::uint32_t node_index, Link& source, const link
   const std::optional<TimePoint> ping_time =
       status.ping_number != 0 ? std::exchange(source.ping_time, std::nullopt) : std::nullopt;
   if (!check_cluster_id(nodes_[node_index], status)) return;
-  routes_.set_status(node_index, status);
+  routes_.set_status(node_index, status, nodes_[node_index].level);
   if (ping_time) routes_.record_round_trip(node_index, dependencies_.now - *ping_time);
   fences_.end_epochs_before(routes_.get_newest_epoch());
   update_login_node();

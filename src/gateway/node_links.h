@@ -71,6 +71,7 @@ class NodeLinks final : public QueueHost {
     bool is_dialing = false;
     bool is_foreign_logged = false;
     bool is_used_as_primary = false;  // Its present links have carried a request for the primary.
+    FeatureLevel level{};             // Of its present links.
     ClusterClaim claim;
     TimePoint failure_time;
     std::optional<TimePoint> deposition_time;

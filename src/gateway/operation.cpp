@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "execution/limits.h"
+#include "resp/request_parser.h"
 
 namespace sitelog::gateway {
 namespace {
@@ -14,9 +16,12 @@ using execution::Step;
 constexpr std::string_view kProbeCommands =
     "*1\r\n$5\r\nMULTI\r\n*1\r\n$8\r\nPOSITION\r\n*1\r\n$4\r\nEXEC\r\n";
 
-// A read beside the writes is not repeatable: the second execution would show a later state than the first
-// wrote.
-bool is_repeatable(const Step& step) {
+// A transaction that runs on the executor and changes nothing, whatever the key holds.
+constexpr std::string_view kBarrierCommands =
+    "*1\r\n$5\r\nMULTI\r\n*2\r\n$5\r\nCHECK\r\n$1\r\n-\r\n*1\r\n$4\r\nEXEC\r\n";
+
+// A read beside the writes is not: the second execution would show a later state than the first wrote.
+bool is_idempotent(const Step& step) {
   return step.kind != Step::Kind::kCommand || step.command.is_decided_by_id();
 }
 
@@ -25,35 +30,24 @@ bool reads_values(const Step& step) {
          (!step.command.is_write || step.command.kind == ledger::CommandKind::kTransferResolve);
 }
 
-// Otherwise: a transaction's SETTLE finds no reservation, its TRANSFER commits, the link ends, another client
-// reserves that id, and the resend settles it in a second record.
-bool may_split_on_resend(const Request& request) {
-  const auto needs_transfer = [](const Step& step) {
-    return step.kind == Step::Kind::kCommand && (step.command.kind == ledger::CommandKind::kTransferSettle ||
-                                                 step.command.kind == ledger::CommandKind::kTransferReturn);
-  };
-  return std::ranges::count(request.steps, Step::Kind::kCommand, &Step::kind) > 1 &&
-         std::ranges::any_of(request.steps, needs_transfer);
-}
-
 void classify_read(const Request& request, Operation& operation) {
   const execution::ReadState& read = *request.read;
   const bool is_transfer_lookup = request.kind == Request::Kind::kRead && !request.is_exec &&
                                   request.steps.front().command.kind == ledger::CommandKind::kTransferGet;
   operation.kind =
       request.kind == Request::Kind::kPosition ? Operation::Kind::kPosition : Operation::Kind::kRead;
-  operation.allows_standby = read.allows_standby;
+  // A connection's first POSITION must cover the writes of the client's earlier connections.
+  operation.allows_standby = read.allows_standby && operation.kind != Operation::Kind::kPosition;
   operation.is_blocking = read.log_read && read.log_read->block_timeout;
   operation.may_need_old_log = is_transfer_lookup || read.log_read || read.position_time_us;
   operation.is_large |= request.kind == Request::Kind::kScan || read.log_read;
   if (read.scan && read.scan->cursor != 0) {
     operation.target = Operation::Target::kScanNode;
     operation.needs_min_position = false;
-  } else if (read.allows_standby || read.after_position) {
+  } else if (operation.allows_standby || read.after_position || is_transfer_lookup) {
+    // A standby answers a plain lookup only if the transfer exists. That is final, but its payload can
+    // expire.
     operation.target = Operation::Target::kStandby;
-  } else if (is_transfer_lookup) {  // A standby answers it only if the transfer exists, which is final.
-    operation.target = Operation::Target::kStandby;
-    operation.needs_min_position = false;
   }
 }
 
@@ -74,15 +68,26 @@ Operation make_operation(Request& request, std::string commands) {
                            std::ranges::any_of(request.steps, reads_values);
   if (request.kind == Request::Kind::kWrite) {
     operation.kind = Operation::Kind::kWrite;
-    operation.is_idempotent = operation.watches.empty() &&
-                              std::ranges::all_of(request.steps, is_repeatable) &&
-                              !may_split_on_resend(request);
+    operation.is_idempotent = operation.watches.empty() && std::ranges::all_of(request.steps, is_idempotent);
+    operation.can_split =
+        operation.is_idempotent && std::ranges::count(request.steps, Step::Kind::kCommand, &Step::kind) > 1;
   } else if (request.kind == Request::Kind::kWatch) {
     operation.kind = Operation::Kind::kWatch;
   } else {
     classify_read(request, operation);
   }
   return operation;
+}
+
+void convert_to_lookup(Operation& operation) {
+  resp::RequestParser parser;
+  SITELOG_CHECK(parser.parse_request(operation.commands).status == resp::ParseStatus::kRequest,
+                "byte_count={}", operation.commands.size());
+  std::string command;
+  resp::Writer(command).write_string_array({"TRANSFER.GET", parser.get_arguments().back()});
+  operation.commands = std::move(command);
+  operation.kind = Operation::Kind::kRead;
+  operation.may_have_effect = false;  // It voids only an absent id.
 }
 
 void write_request_frame(std::string& output, const link::Request& header, const Operation& operation) {
@@ -96,7 +101,11 @@ void write_request_frame(std::string& output, const link::Request& header, const
       for (const std::string& key : watch->keys) writer.write_bulk_string(key);
     }
   }
-  output += operation.is_probe() ? kProbeCommands : operation.commands;
+  if (operation.is_barrier) {
+    output += kBarrierCommands;
+  } else {
+    output += operation.is_probe() ? kProbeCommands : operation.commands;
+  }
   link::finish_frame(output, offset);
 }
 

@@ -17,6 +17,10 @@ auto get_serving_fields(const link::Status& status) {
                     status.is_current);
 }
 
+bool serves_current_reads(const link::Status& status) {
+  return status.is_readable != 0 && status.is_current != 0;
+}
+
 }  // namespace
 
 std::uint64_t select_cluster_id(std::span<const ClusterClaim> claims) {
@@ -33,13 +37,16 @@ std::uint64_t select_cluster_id(std::span<const ClusterClaim> claims) {
   return 0;
 }
 
-void RouteTable::set_status(std::uint32_t node_index, const link::Status& status) {
+void RouteTable::set_status(std::uint32_t node_index, const link::Status& status, FeatureLevel level) {
   SITELOG_CHECK(node_index < kMaxNodeCount, "node_index={}", node_index);
   if (node_index >= nodes_.size()) nodes_.resize(node_index + 1);
   std::optional<link::Status>& known_status = nodes_[node_index].status;
   if (known_status && status.state_version < known_status->state_version) return;
   const bool has_changed = !known_status || get_serving_fields(*known_status) != get_serving_fields(status);
+  if (known_status && serves_current_reads(*known_status) && !serves_current_reads(status))
+    nodes_[node_index].awaited_interval_count = kAwaitedIntervalCount;
   known_status = status;
+  nodes_[node_index].level = level;
   if (!has_changed) return;
   ++version_;
   select_nodes();
@@ -80,18 +87,18 @@ void RouteTable::select_nodes() {
     return status != nullptr && status->is_primary != 0 && status->epoch == newest_epoch_;
   };
   if (primary_index_ && !is_primary(*primary_index_)) primary_index_.reset();
-  readable_index_.reset();
   standby_indexes_.clear();
-  reporting_mask_ = awaited_mask_ = 0;
+  reporting_mask_ = readable_mask_ = current_mask_ = awaited_mask_ = 0;
   Duration min_round_trip = Duration::max();
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
-    const auto& [status, round_trip, is_lagging, awaited_interval_count] = nodes_[index];
+    const auto& [status, level, round_trip, is_lagging, awaited_interval_count] = nodes_[index];
     if (awaited_interval_count > 0) awaited_mask_ |= std::uint64_t{1} << index;
     if (!status) continue;
     reporting_mask_ |= std::uint64_t{1} << index;
     if (!primary_index_ && is_primary(index)) primary_index_ = index;
+    if (primary_index_ == index || serves_current_reads(*status)) current_mask_ |= std::uint64_t{1} << index;
     if (status->is_readable == 0 || status->is_primary != 0) continue;
-    readable_index_ = index;
+    readable_mask_ |= std::uint64_t{1} << index;
     if (status->is_current == 0 || status->epoch != newest_epoch_ || is_lagging) continue;
     standby_indexes_.push_back(index);
     min_round_trip = std::min(min_round_trip, round_trip);
@@ -104,26 +111,26 @@ void RouteTable::select_nodes() {
 std::optional<std::uint32_t> RouteTable::select_node(const Operation& operation,
                                                      std::uint32_t client_index) const {
   const auto get_standby = [&] { return standby_indexes_[client_index % standby_indexes_.size()]; };
-  if (operation.target == Operation::Target::kPrimary) return primary_index_;
-  if (operation.target == Operation::Target::kStandby) {
-    if (!standby_indexes_.empty()) return get_standby();
-    return primary_index_ ? primary_index_ : readable_index_;
-  }
-  if (operation.target == Operation::Target::kLogHolder) {
-    for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
-      const link::Status* status = get_status(index);
-      if ((operation.tried_node_mask >> index & 1) == 0 && status != nullptr && status->is_primary == 0 &&
-          status->is_readable != 0 && status->is_current != 0)
-        return index;
-    }
-    return primary_index_;
-  }
-  // The scan probably started on the node that its first page would go to now.
-  const std::uint64_t untried_mask = reporting_mask_ & ~operation.tried_node_mask;
-  const auto likely_index =
-      operation.allows_standby && !standby_indexes_.empty() ? get_standby() : primary_index_;
-  if (likely_index && (untried_mask >> *likely_index & 1) != 0) return likely_index;
-  return untried_mask == 0 ? std::nullopt : std::optional<std::uint32_t>(std::countr_zero(untried_mask));
+  if (operation.target == Operation::Target::kPrimary || operation.is_barrier) return primary_index_;
+  if (operation.target == Operation::Target::kStandby && !standby_indexes_.empty()) return get_standby();
+  if (!operation.searches_nodes() && primary_index_) return primary_index_;
+  // A scan probably started on the node that its first page would go to now.
+  const bool is_standby_scan = operation.target == Operation::Target::kScanNode && operation.allows_standby &&
+                               !standby_indexes_.empty();
+  return select_candidate(operation, is_standby_scan ? get_standby() : primary_index_);
+}
+
+std::uint64_t RouteTable::get_candidate_mask(const Operation& operation) const {
+  if (operation.target == Operation::Target::kScanNode) return reporting_mask_;
+  return operation.target == Operation::Target::kLogHolder ? current_mask_ : readable_mask_;
+}
+
+std::optional<std::uint32_t> RouteTable::select_candidate(const Operation& operation,
+                                                          std::optional<std::uint32_t> likely_index) const {
+  std::uint64_t mask = get_candidate_mask(operation) & ~operation.lacking_node_mask;
+  if ((mask & ~operation.tried_node_mask) != 0) mask &= ~operation.tried_node_mask;
+  if (likely_index && (mask >> *likely_index & 1) != 0) return likely_index;
+  return mask == 0 ? std::nullopt : std::optional<std::uint32_t>(std::bit_width(mask) - 1);
 }
 
 std::optional<Route> RouteTable::select_route(const Operation& operation, std::uint32_t client_index) const {
@@ -131,7 +138,7 @@ std::optional<Route> RouteTable::select_route(const Operation& operation, std::u
   if (!index) return std::nullopt;
   link::Lane lane = operation.is_write_attempt() ? link::Lane::kWrite : link::Lane::kRead;
   if (operation.is_large) lane = link::Lane::kBulk;
-  return Route{*index, lane, nodes_[*index].status->epoch, index == primary_index_};
+  return Route{*index, lane, nodes_[*index].status->epoch, index == primary_index_, nodes_[*index].level};
 }
 
 const link::Status* RouteTable::get_status(std::uint32_t node_index) const {

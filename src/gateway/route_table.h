@@ -13,6 +13,7 @@ struct Route {
   link::Lane lane{};
   Epoch epoch{};  // The node's, when the route was selected.
   bool is_primary = false;
+  FeatureLevel level{};  // Of the link.
   bool operator==(const Route&) const = default;
 };
 
@@ -35,7 +36,8 @@ class RouteTable {
   static constexpr unsigned kAwaitedIntervalCount = 50;
 
   // Ignores a status that is older than one that another link has delivered.
-  void set_status(std::uint32_t node_index, const link::Status& status);
+  void set_status(std::uint32_t node_index, const link::Status& status,
+                  FeatureLevel level = FeatureLevel::kInitial);
   void remove_node(std::uint32_t node_index);
   void record_round_trip(std::uint32_t node_index, Duration round_trip);
   // Call it at intervals in which every node reports. A standby that has not reached the position that the
@@ -52,10 +54,12 @@ class RouteTable {
   const link::Status* get_status(std::uint32_t node_index) const;
   // True if the node claims to be the primary of an epoch that has ended.
   bool is_deposed(std::uint32_t node_index) const;
-  // A node that was lost in the last kAwaitedIntervalCount calls of measure_lag counts too, because it may
-  // return with its scans.
-  bool has_untried_node(std::uint64_t tried_node_mask) const {
-    return ((reporting_mask_ | awaited_mask_) & ~tried_node_mask) != 0;
+  // These two are for an operation that tries one node after another. Returns those that can be asked now.
+  std::uint64_t get_candidate_mask(const Operation& operation) const;
+  // True if every node lacks its cursor or log. A node that was lost or stopped being current in the last
+  // kAwaitedIntervalCount calls of measure_lag counts too, because it may return.
+  bool is_search_exhausted(const Operation& operation) const {
+    return ((get_candidate_mask(operation) | awaited_mask_) & ~operation.lacking_node_mask) == 0;
   }
   std::size_t get_standby_count() const { return standby_indexes_.size(); }
   // Changes whenever an operation that had no route, or was refused, may succeed.
@@ -64,22 +68,26 @@ class RouteTable {
  private:
   struct Node {
     std::optional<link::Status> status;
+    FeatureLevel level{};
     Duration min_round_trip = Duration::max();
     bool is_lagging = false;
     unsigned awaited_interval_count = 0;
   };
 
   void select_nodes();
+  std::optional<std::uint32_t> select_candidate(const Operation& operation,
+                                                std::optional<std::uint32_t> likely_index) const;
   std::optional<std::uint32_t> select_node(const Operation& operation, std::uint32_t client_index) const;
 
   std::vector<Node> nodes_;
   std::uint64_t reporting_mask_ = 0;
+  std::uint64_t readable_mask_ = 0;
+  std::uint64_t current_mask_ = 0;  // The primary, and the standbys that serve reads and follow it.
   std::uint64_t awaited_mask_ = 0;
   Epoch newest_epoch_{};
   std::optional<std::uint32_t> primary_index_;
-  std::vector<std::uint32_t> standby_indexes_;   // The nearest of those that follow the primary.
-  std::optional<std::uint32_t> readable_index_;  // Any node that serves reads.
-  std::array<Lsn, 2> past_primary_lsns_{};       // Oldest first.
+  std::vector<std::uint32_t> standby_indexes_;  // The nearest of those that follow the primary.
+  std::array<Lsn, 2> past_primary_lsns_{};      // Oldest first.
   std::uint64_t version_ = 0;
 };
 

@@ -156,7 +156,10 @@ void Session::continue_deferral() {
 
 void Session::send_requests() {
   if (deferral_) continue_deferral();
-  if (is_closed()) return queue_.discard_operations();
+  if (is_closed()) {
+    queue_.discard_operations();
+    return queue_.send_operations(context_->now, /*can_read=*/true);
+  }
   update_thread_kind();
   if (needs_other_thread()) return;
   has_paused_reads_ = !can_start_read();

@@ -57,7 +57,7 @@ class NodeEnd final : public frontend::LinkEndpoint::Host {
   const execution::StateSnapshot state_{std::make_shared<consensus::ServingState>(
       consensus::ServingState{.is_primary = true, .is_readable = true})};
   frontend::SessionMetrics counters_;
-  frontend::LinkEndpoint endpoint_{*this, server_, "gateway"};
+  frontend::LinkEndpoint endpoint_{*this, server_, "gateway", kMaxFeatureLevel};
   std::vector<std::unique_ptr<frontend::Request>> requests_;
 };
 

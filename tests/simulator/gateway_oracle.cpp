@@ -16,6 +16,10 @@ bool is_refusal(std::string_view reply) {
   return reply.starts_with("-NOQUORUM") || reply.starts_with("-BUSY") || reply.starts_with("-TRYAGAIN");
 }
 
+bool is_late(GatewayOracle::Kind kind) {
+  return kind == GatewayOracle::Kind::kLateSet || kind == GatewayOracle::Kind::kLateRelease;
+}
+
 }  // namespace
 
 // One connection's keys and accounts, after the writes that took effect.
@@ -37,21 +41,21 @@ class GatewayOracle::Model {
       CHECK_INVARIANT(!position, "{} took effect, but its client got {}", command.text, reply);
       return;
     }
-    CHECK_INVARIANT(position || !changes_state, "{} is lost, but its client got {}", command.text, reply);
-    CHECK_INVARIANT(reply.find(expected_text) != std::string::npos, "{} got {}; expected {}", command.text,
-                    reply, expected_text);
-    min_counter_ = counter_;
+    CHECK_INVARIANT(position || !changes_state || is_late(command.kind), "{} is lost, but its client got {}",
+                    command.text, reply);
+    const bool is_transaction = command.kind == Kind::kTransaction || command.kind == Kind::kSplitTransaction;
+    CHECK_INVARIANT(
+        is_transaction ? reply.ends_with(expected_text) : reply.find(expected_text) != std::string::npos,
+        "{} got {}; expected {}", command.text, reply, expected_text);
   }
 
-  // A write without a known outcome may take effect between the connection's reads.
-  void check_read(const Command& command) {
+  // A read sees each earlier write that takes effect, even one that got UNKNOWN.
+  void check_read(const Command& command) const {
     if (!command.reply || is_refusal(*command.reply)) return;
     const std::string& reply = *command.reply;
     CHECK_INVARIANT(reply.starts_with('$'), "{} got {}", command.text, reply);
     const std::int64_t value = reply == kNullReply ? 0 : std::stoll(reply.substr(reply.find('\n') + 1));
-    CHECK_INVARIANT(min_counter_ <= value && value <= counter_, "{} got {}; expected {} to {}", command.text,
-                    value, min_counter_, counter_);
-    min_counter_ = value;
+    CHECK_INVARIANT(value == counter_, "{} got {}; expected {}", command.text, value, counter_);
   }
 
  private:
@@ -60,13 +64,13 @@ class GatewayOracle::Model {
     if (command.kind == Kind::kSetIfAbsent) return std::string(has_key_ ? kNullReply : "+OK\r\n");
     if (command.kind == Kind::kDelete) return has_key_ ? ":1\r\n" : ":0\r\n";
     if (command.kind == Kind::kTransfer && account_count_ < 2) return "-DECLINED";
+    if (is_late(command.kind)) return "-EXPIRED";
     return format_position(position.value_or(Position{})) + "\r\n";
   }
 
   int account_count_ = 0;
   bool has_key_ = false;
   std::int64_t counter_ = 0;
-  std::int64_t min_counter_ = 0;  // The value that the client knows to have been reached.
 };
 
 std::size_t GatewayOracle::add_connection() {
@@ -85,6 +89,8 @@ std::vector<std::string> GatewayOracle::add_command(std::size_t connection_index
       arguments = {"ACCOUNT.CREATE", make_name(connection.commands.size()), "BALANCE", "1000000"};
       break;
     case Kind::kTransfer:
+    case Kind::kTransaction:
+    case Kind::kSplitTransaction:
       arguments = {"TRANSFER", make_name(number), make_name(0), make_name(1), "1"};
       break;
     case Kind::kIncrement:
@@ -96,13 +102,20 @@ std::vector<std::string> GatewayOracle::add_command(std::size_t connection_index
     case Kind::kDelete:
       arguments = {"DEL", make_name("key"), make_name(number)};
       break;
+    case Kind::kLateSet:
+      arguments = {"BEFORE", "1", "SET", make_name("counter"), number};
+      break;
+    case Kind::kLateRelease:
+      arguments = {"BEFORE", "1", "TRANSFER.RELEASE", make_name(number)};
+      break;
     case Kind::kRead:
       arguments = {"GET", make_name("counter")};
       break;
   }
   Command& command = connection.commands.emplace_back(
       Command{kind, last_number_, fmt::to_string(fmt::join(arguments, " "))});
-  if (kind != Kind::kRead) writes_[fmt::to_string(fmt::join(arguments, ""))] = {&connection, &command};
+  if (kind != Kind::kRead && !is_late(kind))
+    writes_[fmt::to_string(fmt::join(arguments, ""))] = {&connection, &command};
   return arguments;
 }
 

@@ -22,6 +22,12 @@ class GatewayOracle {
     kIncrement,
     kSetIfAbsent,  // These two may change nothing.
     kDelete,
+    kLateSet,  // These two always get EXPIRED. The second has an id, which stays undecided.
+    kLateRelease,
+    // The caller puts these transfers into a transaction that ends with POSITION, and that has two ids. It
+    // leaves the second id of kSplitTransaction undecided.
+    kTransaction,
+    kSplitTransaction,
     kRead,  // Of the counter.
   };
 

@@ -6,12 +6,15 @@
 namespace sitelog::simulator {
 namespace {
 
+using Arguments = std::vector<std::string>;
 using Kind = GatewayOracle::Kind;
 
 constexpr std::size_t kMaxPipelineDepth = 12;
 constexpr std::array kCommandKinds{Kind::kTransfer,  Kind::kTransfer,  Kind::kTransfer,
                                    Kind::kIncrement, Kind::kIncrement, Kind::kSetIfAbsent,
                                    Kind::kDelete,    Kind::kRead,      Kind::kRead};
+constexpr std::array kRareCommandKinds{Kind::kLateSet, Kind::kLateRelease, Kind::kTransaction,
+                                       Kind::kSplitTransaction};
 
 }  // namespace
 
@@ -19,7 +22,7 @@ SimulatedGateway::Client::Client(SimulatedGateway& owner, std::uint32_t client_i
     : connection_index(owner.oracle_.add_connection()),
       interpreter(owner.server_, {.id = connection_index}),
       queue(owner.links_.value(), client_index) {
-  if (owner.world_.random.draw_percent(50)) owner.run_command(*this, {"READONLY"});
+  if (owner.world_.random.draw_percent(50)) owner.run_request(*this, {{"READONLY"}});
 }
 
 SimulatedGateway::SimulatedGateway(World& world, Cluster& cluster, const config::ProcessConfig& config,
@@ -83,23 +86,38 @@ void SimulatedGateway::send_commands() {
     Client& client = *world_.random.pick(clients_);
     for (std::size_t count = 1 + world_.random.draw_index(4);
          count > 0 && !client.is_closed && client.are_transfers.size() < kMaxPipelineDepth; --count) {
-      const auto arguments = oracle_.add_command(client.connection_index, world_.random.pick(kCommandKinds));
-      client.are_transfers.push_back(arguments.front() == "TRANSFER");
-      run_command(client, arguments);
+      const Kind kind = world_.random.draw_percent(15) ? world_.random.pick(kRareCommandKinds)
+                                                       : world_.random.pick(kCommandKinds);
+      const auto arguments = oracle_.add_command(client.connection_index, kind);
+      const bool is_transfer = arguments.front() == "TRANSFER";
+      client.are_transfers.push_back(is_transfer && kind == Kind::kTransfer);
+      if (!is_transfer || kind == Kind::kTransfer) {
+        run_request(client, {arguments});
+        continue;
+      }
+      const Arguments late_release{"BEFORE", "1", "TRANSFER.RELEASE", arguments[1] + "late"};
+      run_request(client, {{"MULTI"},
+                           arguments,
+                           kind == Kind::kTransaction ? arguments : late_release,
+                           {"POSITION"},
+                           {"EXEC"}});
     }
   });
 }
 
-void SimulatedGateway::run_command(Client& client, const std::vector<std::string>& arguments) {
+void SimulatedGateway::run_request(Client& client, const std::vector<Arguments>& commands) {
   static const consensus::ServingState serving_state{.is_primary = true, .is_readable = true};
-  const std::vector<std::string_view> views(arguments.begin(), arguments.end());
-  std::string reply;
-  const auto output = client.interpreter.interpret_command({views, serving_state, false, reply});
-  SITELOG_CHECK(output.request || reply == "+OK\r\n", "{} got {}", arguments.front(), reply);
+  std::string text;
+  frontend::Interpreter::Output output;
+  for (const Arguments& arguments : commands) {
+    const std::vector<std::string_view> views(arguments.begin(), arguments.end());
+    std::string reply;
+    output = client.interpreter.interpret_command({views, serving_state, false, reply});
+    SITELOG_CHECK(output.request || reply.starts_with('+'), "{} got {}", arguments.front(), reply);
+    resp::Writer(text).write_string_array(views);
+  }
   if (!output.request) return;
-  std::string command;
-  resp::Writer(command).write_string_array(views);
-  gateway::Operation operation = gateway::make_operation(*output.request, std::move(command));
+  gateway::Operation operation = gateway::make_operation(*output.request, std::move(text));
   operation.is_large = world_.random.draw_percent(5);  // So that a client changes lanes.
   client.queue.add_operation(std::move(operation));
 }
@@ -134,6 +152,7 @@ void SimulatedGateway::finish_step() {
       continue;
     }
     client.queue.discard_operations();
+    client.queue.send_operations(get_time(), /*can_read=*/true);
     if (!client.queue.is_empty() || !client.queue.is_fenced()) continue;
     oracle_.observe_fenced_connection(client.connection_index);
     clients_.at(index) = std::make_unique<Client>(*this, index);

@@ -52,7 +52,7 @@ class SimulatedGateway final : public Process {
 
   void schedule_timers();
   void schedule_load();
-  void run_command(Client& client, const std::vector<std::string>& arguments);
+  void run_request(Client& client, const std::vector<std::vector<std::string>>& commands);
   bool handle_reply(std::uint32_t node_index, const frontend::link::Reply& reply, std::string_view body);
   void handle_node_loss(std::uint32_t node_index);
   void report_replies(Client& client);

@@ -17,7 +17,7 @@ class SimulatedLinks::Link final : private frontend::LinkEndpoint::Host {
       : owner_(owner),
         peer_(std::move(peer)),
         registration_(*owner.server_, {.id = peer_.connection_id}),
-        endpoint_(*this, *owner.server_, get_info().user) {}
+        endpoint_(*this, *owner.server_, get_info().user, kMaxFeatureLevel) {}
 
   bool is_open() const { return !is_closed_ && !*get_info().is_killed; }
   bool is_finished() const { return !is_open() && pipelines_.empty(); }
@@ -100,7 +100,7 @@ class SimulatedLinks::Link final : private frontend::LinkEndpoint::Host {
     if (request.stage != Request::Stage::kDone) return false;
     frontend::write_link_reply(
         output_, {.position = request.position, .client_index = client_index, .window_bytes = kWindowBytes},
-        request, *get_state().serving);
+        request, *get_state().serving, endpoint_.get_level());
     return true;
   }
 

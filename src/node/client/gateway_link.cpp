@@ -6,10 +6,10 @@ namespace sitelog::node {
 
 namespace link = frontend::link;
 
-GatewayLink::GatewayLink(IoThread& thread, Session& session)
+GatewayLink::GatewayLink(IoThread& thread, Session& session, FeatureLevel level)
     : thread_(&thread),
       session_(session),
-      endpoint_(*this, thread.get_context().server, session.get_info().user) {}
+      endpoint_(*this, thread.get_context().server, session.get_info().user, level) {}
 
 bool GatewayLink::is_overloaded() const { return thread_->is_overloaded(); }
 
@@ -21,7 +21,7 @@ Pipeline& GatewayLink::open_pipeline(std::uint32_t client_index) {
   if (client_index >= clients_.size()) clients_.resize(client_index + 1);
   Client& client = clients_[client_index];
   if (!client.pipeline) {
-    client.pipeline = std::make_unique<Pipeline>(*thread_, session_, client_index);
+    client.pipeline = std::make_unique<Pipeline>(*thread_, session_, client_index, endpoint_.get_level());
     client.pipeline->get_window() = client.idle_window;
     ++pipeline_count_;
   }
@@ -34,7 +34,6 @@ void GatewayLink::add_request(const link::Request& header, std::unique_ptr<Reque
   if (request->kind == Request::Kind::kWrite) {
     pipeline.get_window().set_backlog(header.backlog_bytes -
                                       std::min<std::size_t>(header.backlog_bytes, request->byte_count));
-    pipeline.raise_position(header.min_position);
   }
   pipeline.add_request(std::move(request));
   pipeline.start_new_write();
@@ -94,7 +93,7 @@ void GatewayLink::schedule_ready_reads() {
   waits_ = {};
   for (const std::uint32_t index : waiting_indexes_) {
     if (clients_[index].is_scheduled) continue;
-    const WaitSummary waits = WaitSummary::summarize_read(*clients_[index].pipeline->get_waiting_read());
+    const WaitSummary waits = clients_[index].pipeline->get_waits().value();
     is_over(waits) ? schedule_client(index) : waits_.add_waits(waits);
   }
 }
@@ -125,10 +124,9 @@ bool GatewayLink::drop_largest_replies() {
 
 void GatewayLink::update_client(std::uint32_t client_index) {
   Client& client = clients_[client_index];
-  const ReadState* read = client.is_scheduled ? nullptr : client.pipeline->get_waiting_read();
-  if (read != nullptr) {
+  if (const auto waits = client.is_scheduled ? std::nullopt : client.pipeline->get_waits()) {
     waiting_indexes_.insert(client_index);
-    waits_.add_waits(WaitSummary::summarize_read(*read));
+    waits_.add_waits(*waits);
   } else if (!waiting_indexes_.empty()) {
     waiting_indexes_.erase(client_index);
   }

@@ -16,7 +16,7 @@ namespace sitelog::node {
 // Session. Not thread-safe.
 class GatewayLink final : private frontend::LinkEndpoint::Host {
  public:
-  GatewayLink(IoThread& thread, Session& session);
+  GatewayLink(IoThread& thread, Session& session, FeatureLevel level);
 
   void set_thread(IoThread& thread) { thread_ = &thread; }  // Requires is_empty().
 

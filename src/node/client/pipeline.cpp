@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "frontend/link_reply.h"
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
@@ -17,6 +18,7 @@ constexpr std::size_t kMaxWorkerReadCount = 64;
 constexpr std::size_t kMaxTurnRequestCount = 256;
 constexpr std::size_t kMaxInlineKeyCount = 1024;
 constexpr Duration kMaxRedirectDuration = std::chrono::milliseconds(300);
+constexpr Duration kMaxStandbyPageDuration = std::chrono::seconds(2);
 
 store::ReadSet::Index count_keys(const Request& request) {
   std::size_t key_count = 0;
@@ -43,12 +45,18 @@ bool needs_another_node(const Request& request) {
 // A node whose core thread is blocked learns of no failover, so it cannot replace TRYAGAIN with REDIRECT.
 bool should_close_connection(const Request& request, const StateSnapshot& state) {
   return needs_another_node(request) &&
-         (state.serving->is_isolated || (state.is_core_blocked && request.reply.starts_with("-TRYAGAIN")));
+         (state.serving->is_isolated ||
+          (state.is_core_blocked && request.outcome == Request::Outcome::kRedirected &&
+           !request.names_primary));
 }
 
 // True for a read that a standby refuses however fresh it is.
 bool needs_primary(const ReadState& read) {
   return !read.allows_standby && !read.after_position && !read.log_read;
+}
+
+Duration get_hold_timeout(const config::Config& config) {
+  return config.gateway ? config.gateway->hold_timeout : config::GatewayConfig{}.hold_timeout;
 }
 
 }  // namespace
@@ -111,6 +119,7 @@ void Pipeline::set_buffer_bytes(Request& request, std::size_t byte_count) {
 
 bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size) {
   bool is_paused = false;
+  check_worker_deadline();
   for (std::size_t count = 0; !requests_.empty(); ++count) {
     Request& request = *requests_.front();
     complete_position(request);
@@ -122,12 +131,49 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
     if (is_paused || (is_runnable_read && !run_first_read())) break;
     finish_request(request, output);
   }
+  if (requests_.empty() && !abandoned_reads_.empty()) {  // The gateway may give the index to another client.
+    position_ = {};
+    has_own_position_ = false;
+    can_block_ = true;
+  }
   dispatch_writes();
   return is_paused;
 }
 
+// Invariant: a gateway's read is answered even if this node's disk or an archive hangs. The gateway cannot
+// withdraw it, and cannot tell a LOG.READ that blocks from one that hangs.
+void Pipeline::check_worker_deadline() {
+  drop_returned_reads();
+  if (!worker_read_) return;
+  if (requests_.empty() || requests_.front()->stage != Stage::kOnWorker) return worker_read_.reset();
+  const StateSnapshot& state = thread_->get_state();
+  const bool has_alternative = worker_read_->is_blocking && !state.serving->is_primary;
+  const Duration timeout =
+      has_alternative ? kMaxStandbyPageDuration : get_hold_timeout(thread_->get_context().config);
+  worker_read_->waits = {.deadline = worker_read_->start_time + timeout, .state_version = state.version};
+  if (thread_->get_time() < worker_read_->waits.deadline) return;
+  worker_read_.reset();
+  for (std::unique_ptr<Request>& request : requests_) {
+    if (request->stage != Stage::kOnWorker) break;
+    auto refusal = std::make_unique<Request>();
+    refusal->kind = Kind::kRead;
+    refusal->refuse(
+        Request::Outcome::kRedirected,
+        fmt::format("TRYAGAIN this node's storage did not answer within {}", format_duration(timeout)));
+    abandoned_reads_.push_back(std::exchange(request, std::move(refusal)));
+  }
+}
+
+void Pipeline::drop_returned_reads() {
+  std::erase_if(abandoned_reads_, [this](const std::unique_ptr<Request>& request) {
+    if (request->stage == Stage::kOnWorker) return false;
+    release_bytes(*request);
+    return true;
+  });
+}
+
 void Pipeline::complete_position(Request& request) const {
-  if (request.kind == Kind::kPosition && has_own_position_) request.stage = Stage::kDone;
+  if (request.kind == Kind::kPosition) request.stage = has_own_position_ ? Stage::kDone : Stage::kQueued;
 }
 
 bool Pipeline::defer_large_request() {
@@ -147,13 +193,23 @@ void Pipeline::refuse_large_read(Request& request) const {
 }
 
 void Pipeline::finish_request(Request& request, std::string& output) {
-  if (request.read && request.max_reply_bytes != 0 && request.count_reply_bytes() > request.max_reply_bytes)
+  if (request.read && !request.lacks_log && request.max_reply_bytes != 0 &&
+      request.count_reply_bytes() > request.max_reply_bytes)
     request.refuse(Request::Outcome::kTooLarge, execution::kReplyWindowError);
   position_ = std::max({position_, request.position, request.expiry_position});
   has_own_position_ |= request.position != Position{} &&
                        (request.is_logged || (request.read && Reader::has_latest_position(
                                                                   request, *thread_->get_state().serving)));
+  if (request.outcome == Request::Outcome::kUnknown && !client_index_) {
+    undecided_position_ = std::max(undecided_position_, request.unconfirmed_position);
+    has_own_position_ = false;
+  }
   if (request.is_large) output.reserve(output.size() + request.count_reply_bytes());
+  thread_->count_reply(request);
+  if (request.is_logged && request.outcome == Request::Outcome::kSucceeded) {
+    const TimePoint now = thread_->get_time();
+    window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
+  }
   if (client_index_) {
     // Later reads show at least this position, so any write that they miss aborts the EXEC.
     const Position position =
@@ -165,15 +221,10 @@ void Pipeline::finish_request(Request& request, std::string& output) {
     if (request.kind == Kind::kReply) {
       output += request.reply;
     } else {
-      frontend::write_link_reply(output, header, request, *thread_->get_state().serving);
+      frontend::write_link_reply(output, header, request, *thread_->get_state().serving, link_level_);
     }
   } else {
     request.write_reply(output, position_);
-  }
-  thread_->count_reply(request);
-  if (request.is_logged && request.outcome == Request::Outcome::kSucceeded) {
-    const TimePoint now = thread_->get_time();
-    window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
   }
   if (!client_index_ && (track_redirects(request) || should_close_connection(request, thread_->get_state())))
     session_.start_closing();
@@ -183,8 +234,7 @@ void Pipeline::finish_request(Request& request, std::string& output) {
 // A client can connect just after this node's demotion, while a monitor still names it.
 bool Pipeline::track_redirects(const Request& request) {
   if (!request.read || request.kind == Kind::kPosition) return false;
-  if (request.outcome != Request::Outcome::kRedirected || !needs_primary(*request.read) ||
-      !request.reply.starts_with("-REDIRECT")) {
+  if (!request.names_primary || !needs_primary(*request.read)) {
     first_redirect_time_.reset();
     return false;
   }
@@ -208,6 +258,8 @@ bool Pipeline::drop_large_replies() {
 }
 
 void Pipeline::discard_requests() {
+  worker_read_.reset();
+  drop_returned_reads();
   while (!requests_.empty() && !is_referenced(requests_.front())) pop_request();
 }
 
@@ -226,14 +278,27 @@ std::uint32_t Pipeline::get_window_bytes() const {
 
 bool Pipeline::has_referenced_request() const { return std::ranges::any_of(requests_, is_referenced); }
 
+std::optional<WaitSummary> Pipeline::get_waits() const {
+  if (worker_read_) return worker_read_->waits;
+  const ReadState* read = get_waiting_read();
+  return read != nullptr ? std::optional(WaitSummary::summarize_read(*read)) : std::nullopt;
+}
+
 const ReadState* Pipeline::get_waiting_read() const {
   if (requests_.empty() || requests_.front()->stage != Stage::kQueued) return nullptr;
   const ReadState* read = requests_.front()->read.get();
   return read != nullptr && read->wait ? read : nullptr;
 }
 
+void Pipeline::prepare_read(Request& request) const {
+  if (!request.read) return;
+  request.read->undecided_position = undecided_position_;
+  request.read->attempt_time = thread_->get_time();
+}
+
 bool Pipeline::run_first_read() {
   Request& request = *requests_.front();
+  prepare_read(request);
   if (request.kind == Kind::kPosition) {  // It reads no keys, and so only the node's position.
     request.kind = Kind::kRead;
     request.steps.push_back({Step::Kind::kPosition});
@@ -284,9 +349,15 @@ void Pipeline::start_worker_reads() {
   std::vector<Request*> reads{requests_.front().get()};
   while (reads.size() < std::min(kMaxWorkerReadCount, requests_.size()) &&
          requests_[reads.size()]->kind == Kind::kRead && !requests_[reads.size()]->is_large) {
-    reads.push_back(requests_[reads.size()].get());
+    prepare_read(*reads.emplace_back(requests_[reads.size()].get()));
+  }
+  if (const Request& first = *reads.front(); client_index_ && first.read) {
+    const bool is_blocking =
+        first.read->log_read && first.read->log_read->block_timeout && !first.may_read_archive;
+    worker_read_ = {thread_->get_time(), is_blocking};
   }
   thread_->read_on_worker(std::move(reads));
+  check_worker_deadline();
 }
 
 void Pipeline::dispatch_writes() {
@@ -298,11 +369,15 @@ void Pipeline::dispatch_writes() {
   }
 }
 
-void Pipeline::pop_request() {
-  const Request& request = *requests_.front();
+void Pipeline::release_bytes(const Request& request) {
   byte_count_ -= request.byte_count;
   buffer_bytes_ -= request.buffer_byte_count;
   if (!is_charged_as_buffer(request)) refusable_bytes_ -= request.byte_count;
+}
+
+void Pipeline::pop_request() {
+  const Request& request = *requests_.front();
+  release_bytes(request);
   if (request.kind == Kind::kWrite || request.kind == Kind::kLoadPayloads)
     window_.remove_write(request.byte_count);
   requests_.pop_front();

@@ -100,8 +100,7 @@ Session::Usage Session::get_usage() const {
 
 std::optional<WaitSummary> Session::get_waits() const {
   if (link_) return is_closed() ? std::nullopt : std::optional(link_->get_waits());
-  const ReadState* read = has_paused_reads_ ? nullptr : pipeline_.get_waiting_read();
-  return read != nullptr ? std::optional(WaitSummary::summarize_read(*read)) : std::nullopt;
+  return has_paused_reads_ ? std::nullopt : pipeline_.get_waits();
 }
 
 // A session that is not read would otherwise outlive its client for as long as a LOG.READ blocks.
@@ -180,7 +179,8 @@ void Session::open_link(resp::Arguments arguments, std::string& reply) {
       get_info().id, link::format_gateway_name(*opening, get_info().address), opening->release);
   constexpr std::array kRolesByLane{ThreadRole::kWrite, ThreadRole::kRead, ThreadRole::kBulk};
   role_ = kRolesByLane.at(static_cast<std::size_t>(opening->lane));
-  link_ = std::make_unique<GatewayLink>(*thread_, *this);
+  link_ = std::make_unique<GatewayLink>(*thread_, *this,
+                                        std::min(opening->release.max_level, get_release().max_level));
   is_new_link_ = true;
   connection_.retain_buffers();
   writer.write_integer(static_cast<std::int64_t>(get_info().id));

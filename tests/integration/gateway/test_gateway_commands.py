@@ -188,7 +188,7 @@ def test_health_checks_succeed(shared_cluster, client):
 ], ids=["type", "short", "long", "client-index", "command"])
 def test_node_closes_a_link_after_a_malformed_frame(shared_cluster, client, frame):
     link = shared_cluster.connect_primary()
-    assert get_error_code(link.run_command("GATEWAY.LINK", 2, 0)) == "ERR"
+    assert get_error_code(link.run_command("GATEWAY.LINK", 99, 0)) == "ERR"
     assert link.run_command("CLIENT", "ID") == link.run_command("GATEWAY.LINK", 1, 0)
     link.send_bytes(frame)
     with pytest.raises(ConnectionError):

@@ -11,6 +11,7 @@ import pytest
 
 from ..support.cluster import NODES
 from ..support.http import fetch_path
+from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 from ..support.resp import Connection, encode_command, get_error_code, is_position, parse_map
 from .support import (FAULTS, DelayingProxy, get_gateway_metric, get_spare_address, is_listening,
@@ -102,6 +103,17 @@ def test_unconfirmed_increment_gets_its_true_outcome(make_cluster):
     assert client.run_command("GET", "counter") == b"4"
 
 
+def test_write_that_changes_nothing_gets_its_true_outcome(make_cluster):
+    cluster = make_cluster(settings={"timeouts.commit_timeout": "200ms"})
+    client = cluster.open_connection("gateway")
+    assert client.run_command("INCR", "counter") == 1
+    cluster.pause_processes("dr1", "dr2")
+    client.send_bytes(encode_command("SET", "counter", 7, "NX") + encode_command("DEL", "counter"))
+    wait_until(lambda: get_gateway_metric(cluster, "resends_total") >= 2, "the primary has answered")
+    cluster.resume_processes("dr1", "dr2")
+    assert [client.read_reply() for _ in range(2)] == [None, 1]
+
+
 def test_refused_writes_are_resent_in_order(cluster):
     with run_workers(cluster) as workers:
         stop_writes(cluster)
@@ -159,6 +171,17 @@ def test_scan_outlasts_a_pause_of_its_standby(cluster):
     cursor, keys = client.run_command("SCAN", 0, "COUNT", 1)
     cluster.run_cluster_command("pause", *NODES[1:], "--for-ms", 1000)
     assert keys + client.run_command("SCAN", cursor, "COUNT", 1)[1] == [b"a", b"b"]
+
+
+def test_scan_outlasts_a_restart_of_its_node(cluster):
+    client = cluster.open_connection("gateway")
+    client.run_command("MSET", "a", 1, "b", 2)
+    cursor, _ = client.run_command("SCAN", 0, "COUNT", 1)
+    cluster.run_cluster_command("terminate", "main1")
+    cluster.start_processes("main1")
+    reply = client.run_command("SCAN", cursor, "COUNT", 1)
+    with expect_known_bug("rolling-restart-gateway-errors"):
+        assert get_error_code(reply) is None
 
 
 def test_node_keeps_a_link_whose_replies_exceed_its_memory(make_cluster):
@@ -272,6 +295,22 @@ def test_reads_leave_a_silent_standby(cluster):
         assert client.run_pipeline([("SET", "key", 1), ("READONLY",)]) == [b"OK", b"OK"]
     cluster.pause_processes("main2", "main3", "dr1")
     assert [client.run_command("GET", "key") for client in clients] == [b"1"] * len(clients)
+
+
+def test_consumer_leaves_a_standby_whose_disk_hangs(make_cluster):
+    cluster = make_cluster("--slow-disks", "--sites", "main=2,dr=1")
+    clients = [cluster.open_connection("gateway") for _ in range(4)]
+    assert clients[0].run_command("SET", "key", 1) == b"OK"
+    cluster.run_cluster_command("terminate", "main2")  # So that the log is not in its memory.
+    cluster.start_processes("main2")
+    cluster.wait_until_healthy()
+    cluster.run_cluster_command("disk", "main2", "--hang", "--reads")
+    for client in clients:
+        client.send_bytes(encode_command("READONLY") + encode_command("LOG.READ", "0-0", "BLOCK", 0))
+    for client in clients:
+        assert client.read_reply() == b"OK"
+        assert isinstance(client.read_reply(), list)
+    cluster.run_cluster_command("disk", "main2", "--heal")
 
 
 def test_drain_answers_held_requests_and_then_exits(cluster):

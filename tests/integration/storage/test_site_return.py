@@ -3,8 +3,6 @@
 import json
 
 from ..support.http import fetch_metrics
-from ..support.known_bugs import expect_known_bug
-from ..support.load import read_available_reply
 from ..support.resp import get_error_code, parse_map
 from ..support.storage import (MIB, SMALL_SEGMENTS, assert_payloads, make_payload, run_on_primary,
                                write_transfers)
@@ -85,7 +83,7 @@ def test_read_only_transaction_is_answered_while_the_primary_lacks_its_payload(m
     cluster.wait_until_healthy()
     gateway = cluster.open_connection("gateway")
     assert parse_map(gateway.run_command("TRANSFER.GET", "old-0"))["payload"] == make_payload("old-0")
-    assert gateway.run_pipeline([("MULTI",), ("TRANSFER.GET", "old-0")]) == [b"OK", b"QUEUED"]
-    gateway.send_command("EXEC")
-    with expect_known_bug("incomplete-primary-holds-reads"):
-        assert isinstance(read_available_reply(gateway, timeout=3), list)
+    [transfer] = gateway.run_pipeline([("MULTI",), ("TRANSFER.GET", "old-0"), ("EXEC",)])[-1]
+    assert parse_map(transfer)["payload"] == make_payload("old-0")
+    assert gateway.run_command("TRANSFER.RESOLVE", "old-0") == transfer
+    assert get_error_code(cluster.open_connection("dr1").run_command("TRANSFER.GET", "old-0")) == "TRYAGAIN"

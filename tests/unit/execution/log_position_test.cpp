@@ -67,6 +67,16 @@ TEST_F(LogPositionTest, IdlePrimaryLogsTheTimeOnRequest) {
   EXPECT_EQ(find_position(4999), format_position(positions_.back()));
 }
 
+TEST_F(LogPositionTest, PublishedLogTimeAdvancesBetweenTicksAndEndsWithTheEpoch) {
+  log_time_us_ = 5000;
+  executor_.handle_tick(now_);
+  run_executor();
+  finish_prefetch();
+  EXPECT_EQ(published_state_.estimate_log_time_us(now_ + std::chrono::seconds(2)), 2'005'000);
+  set_primary(false);
+  EXPECT_EQ(published_state_.estimate_log_time_us(now_), INT64_MAX);
+}
+
 TEST_F(LogPositionTest, PageEndsAtItsBoundAndMayOmitPayloads) {
   const ReadState::LogRead request{
       .position = positions_[3], .record_count = 100, .until = positions_[5], .omits_payloads = true};

@@ -72,28 +72,50 @@ void ModelCluster::execute_write(LinkState& state, Client& client, Entry& entry,
     entry.verdict = Verdict::kOutOfOrder;
   } else if (entry.header.max_reply_bytes != 0 && draw_chance(20)) {
     entry.verdict = Verdict::kTooLarge;
+  } else if (entry.header.must_decide != 0 && std::ranges::count(log_, entry.command) == 0 &&
+             draw_chance(50)) {
+    entry.verdict = Verdict::kWouldSplit;
   } else {
     order.record_execution();
     entry.is_executed = true;
-    const auto record = entry.command[0] == 'T' ? std::ranges::find(log_, entry.command) : log_.end();
-    entry.is_logged = record == log_.end() && (entry.command[0] != 'N' || draw_chance(50));
-    const bool is_retry = record != log_.end();
+    const bool has_id = entry.command[0] == 'T' || entry.command[0] == 'X';
+    const auto record = has_id ? std::ranges::find(log_, entry.command) : log_.end();
+    entry.is_retry = record != log_.end();
+    entry.is_logged = !entry.is_retry && !entry.is_barrier() && (entry.command[0] != 'N' || draw_chance(50));
     const std::size_t retried_lsn = static_cast<std::size_t>(record - log_.begin()) + 1;
     if (entry.is_logged) log_.push_back(entry.command);
-    entry.position = get_position(is_retry ? retried_lsn : log_.size());
+    entry.position = get_position(entry.is_retry ? retried_lsn : log_.size());
+    entry.result = entry.is_logged || entry.is_retry
+                       ? fmt::format(":{}\r\n", entry.position.lsn)
+                       : fmt::format("_{} {}\r\n", log_.size(), log_.empty() ? "" : log_.back());
+    // The reply to a resend of a split transaction may mix two states.
+    if (entry.command[0] == 'X' && entry.is_logged && entry.header.must_decide == 0)
+      split_commands_.insert(entry.command);
+    if (entry.is_logged && entry.header.must_decide != 0) split_commands_.erase(entry.command);
+    if (entry.is_retry && split_commands_.contains(entry.command)) entry.result = ":0\r\n";
   }
 }
 
 void ModelCluster::run_read(std::uint32_t node_index, Entry& entry, bool has_faults) {
-  if (node_index != primary_index_ && entry.header.allows_standby == 0) {
+  const char letter = entry.command[0];
+  const std::uint64_t visible_lsn = visible_lsns_.at(node_index);
+  if (node_index != primary_index_ && entry.header.allows_standby == 0 && letter != 'C') {
     entry.verdict = Verdict::kMisrouted;
   } else if (has_faults && draw_chance(10)) {
-    entry.verdict = draw_chance(50) && entry.command[0] == 'R' ? Verdict::kTooLarge : Verdict::kRefused;
+    entry.verdict = draw_chance(50) && letter == 'R' ? Verdict::kTooLarge : Verdict::kRefused;
   } else if (is_void(entry.header.min_position)) {
     entry.verdict = Verdict::kVoidPosition;
-  } else if (visible_lsns_.at(node_index) >= entry.header.min_position.lsn.get_offset()) {
-    entry.position = get_position(visible_lsns_.at(node_index));
+  } else if (visible_lsn >= entry.header.min_position.lsn.get_offset()) {
+    entry.position = get_position(visible_lsn);
     entry.verdict = Verdict::kAnswered;
+    entry.result = fmt::format(":{}\r\n", visible_lsn);
+    if (letter == 'C') {
+      entry.position = {};
+      entry.result = "+page\r\n";
+    }
+    if ((letter != 'L' && letter != 'C') || get_holder_index(entry.command) == node_index) return;
+    entry.verdict = letter == 'L' ? Verdict::kTrimmed : Verdict::kUnknownCursor;
+    entry.result = letter == 'L' ? fmt::format("{}-TRIMMED\r\n", view_bytes(Lsn{1})) : "-ERR\r\n";
   }
 }
 
@@ -117,15 +139,16 @@ void ModelCluster::advance_client(LinkState& state, Client& client, bool has_fau
     }
   }
   if (!first.verdict) return;
-  const bool has_result = first.verdict == Verdict::kAnswered || first.verdict == Verdict::kUnconfirmed;
-  const bool is_unlogged = first.command[0] == 'N' && !first.is_logged;
-  const std::string result = is_unlogged ? "_\r\n" : fmt::format(":{}\r\n", first.position.lsn);
+  const bool has_result =
+      !first.result.empty() && (first.verdict != Verdict::kUnlogged || level_ >= link::kResultLevel);
   link::write_frame(state.link.output,
                     link::Reply{.position = has_result ? first.position : Position{},
                                 .client_index = first.header.client_index,
                                 .window_bytes = static_cast<std::uint32_t>(random_() % 8),
-                                .verdict = *first.verdict},
-                    has_result ? result : "-BUSY\r\n");
+                                .verdict = *first.verdict,
+                                .is_latest_position = first.is_logged || first.command[0] == 'P',
+                                .is_immutable = first.is_retry && level_ >= link::kResultLevel},
+                    has_result ? first.result : "-BUSY\r\n");
   client.entries.pop_front();
 }
 

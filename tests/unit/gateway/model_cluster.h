@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,11 @@ namespace sitelog::gateway {
 // The nodes as docs/gateway-protocol.md specifies them, without I/O. Each step makes one random move. An LSN
 // counts records.
 //
-// A command is a letter and a unique name: "T" is a write with an id, "I" one without, "N" a write that logs
-// a record in half of its executions, and "R" a read. Every reply is the LSN that the command wrote or read.
+// A command is a letter and a unique name. The writes are "T" with an id, "I" without one, "N", which logs a
+// record in half of its executions, and "X", a transaction with ids that would split in half of its. "R" is a
+// read, "P" is POSITION, and "L" is a read of log that only the node get_holder_index has. "C" is a scan's
+// page on that node. A reply is the LSN that the command wrote or read. If a write has logged nothing, the
+// last record that it saw follows.
 class ModelCluster {
  public:
   static constexpr std::uint32_t kNodeCount = 3;
@@ -33,7 +37,13 @@ class ModelCluster {
     bool is_delayed = false;  // Its input stays in the network.
   };
 
-  ModelCluster(std::mt19937_64& random, Guards guards) : random_(random), guards_(guards) {}
+  ModelCluster(std::mt19937_64& random, Guards guards, FeatureLevel level)
+      : random_(random), guards_(guards), level_(level) {}
+
+  // Returns kNodeCount if no node has what the command needs.
+  static std::uint32_t get_holder_index(const std::string& command) {
+    return static_cast<std::uint32_t>(std::stoul(command.substr(1)) % (kNodeCount + 1));
+  }
 
   std::uint64_t open_link(std::uint32_t node_index);  // Returns the connection id.
   Link& get_link(std::uint64_t connection_id) { return links_.at(connection_id).link; }
@@ -53,11 +63,16 @@ class ModelCluster {
     std::string command;
     bool is_executed = false;
     bool is_logged = false;
+    bool is_retry = false;
     bool is_lost = false;  // It never gets a reply.
     Position position;
+    std::string result;
     std::optional<frontend::link::Verdict> verdict;
 
-    bool is_write() const { return command[0] == 'T' || command[0] == 'I' || command[0] == 'N'; }
+    bool is_write() const {
+      return std::string_view("TINX").find(command[0]) != std::string::npos || is_barrier();
+    }
+    bool is_barrier() const { return command.find("CHECK") != std::string::npos; }
   };
   struct Client {
     std::deque<Entry> entries;
@@ -81,8 +96,10 @@ class ModelCluster {
 
   std::mt19937_64& random_;
   const Guards guards_;
+  const FeatureLevel level_;
   std::map<std::uint64_t, LinkState> links_;
   std::vector<std::string> log_;
+  std::set<std::string> split_commands_;
   std::vector<std::uint64_t> start_lsns_{0};  // Of each epoch, from 1.
   std::uint64_t commit_lsn_ = 0;
   std::array<std::uint64_t, kNodeCount> visible_lsns_{};

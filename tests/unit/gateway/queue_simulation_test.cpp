@@ -19,8 +19,15 @@ constexpr int kMaxQuietStepCount = 100'000;
 
 class QueueSimulation final : private QueueHost {
  public:
-  QueueSimulation(std::uint64_t seed, Duration hold_timeout, ModelCluster::Guards guards = {})
-      : random_(seed), hold_timeout_(hold_timeout), cluster_(random_, guards) {
+  struct Options {
+    Duration hold_timeout = 1h;
+    FeatureLevel level = link::kResultLevel;
+    bool loses_links = true;  // Otherwise each new epoch is a switchover.
+    ModelCluster::Guards guards;
+  };
+
+  QueueSimulation(std::uint64_t seed, const Options& options)
+      : random_(seed), options_(options), cluster_(random_, options.guards, options.level) {
     for (std::uint32_t index = 0; index < kClientCount; ++index)
       clients_.push_back({ClientQueue(*this, index)});
   }
@@ -29,7 +36,8 @@ class QueueSimulation final : private QueueHost {
   std::string run() {
     for (int step = 0; step < kFaultyStepCount; ++step) {
       inject_fault();
-      if (draw_chance(100)) add_operations(clients_[random_() % kClientCount]);
+      // Until a node has reported, the gateway cannot know that it may have a cursor or a log.
+      if (draw_chance(100) && has_every_node_reported()) add_operations(clients_[random_() % kClientCount]);
       run_step(/*has_faults=*/true);
     }
     for (const std::uint64_t connection_id : abandoned_ids_)
@@ -60,7 +68,7 @@ class QueueSimulation final : private QueueHost {
 
   const RouteTable& get_routes() const override { return routes_; }
   const FenceList& get_fences() const override { return fences_; }
-  Duration get_hold_timeout() const override { return hold_timeout_; }
+  Duration get_hold_timeout() const override { return options_.hold_timeout; }
   GatewayMetrics& get_counters() override { return counters_; }
   void send_cancel(const Route& /*route*/, std::uint32_t /*client_index*/) override {}
   std::uint64_t send_request(const Route& route, link::Request header, const Operation& operation) override {
@@ -83,30 +91,49 @@ class QueueSimulation final : private QueueHost {
     return std::ranges::all_of(clients_, [](const Client& client) { return client.queue.is_empty(); });
   }
 
+  bool has_every_node_reported() {
+    for (std::uint32_t index = 0; index < ModelCluster::kNodeCount; ++index)
+      if (routes_.get_status(index) != nullptr) reported_indexes_.insert(index);
+    return reported_indexes_.size() == ModelCluster::kNodeCount;
+  }
+
   void add_operations(Client& client) {
     for (std::uint64_t count = 1 + random_() % 4; count > 0 && client.queue.get_request_bytes() < 12;
          --count) {
-      const char letter = "TTTIINRR"[random_() % 8];
-      const bool allows_standby = letter == 'R' && draw_chance(500);
-      client.commands.push_back(fmt::format("{}{}", letter, ++last_number_));
-      client.queue.add_operation(
-          {.kind = letter == 'R' ? Operation::Kind::kRead : Operation::Kind::kWrite,
-           .stage = Operation::Stage::kQueued,
-           .target = allows_standby ? Operation::Target::kStandby : Operation::Target::kPrimary,
-           .is_large = draw_chance(50),
-           .reads_values = letter == 'R' || draw_chance(100),
-           .allows_standby = allows_standby,
-           .is_idempotent = letter == 'T',
-           .byte_count = 1,
-           .commands = client.commands.back()});
+      // A node of level 1 does not tell a gateway that it lacks the log.
+      const std::string_view letters =
+          options_.level >= link::kResultLevel ? "TTTTIIINNXRRRPCL" : "TTTTIIINNXRRRPC";
+      client.commands.push_back(fmt::format("{}{}", letters[random_() % letters.size()], ++last_number_));
+      client.queue.add_operation(make_model_operation(client.commands.back()));
     }
   }
 
+  Operation make_model_operation(const std::string& command) {
+    const char letter = command[0];
+    const bool is_read = letter == 'R' || letter == 'L' || letter == 'C';
+    const bool allows_standby = is_read && draw_chance(500);
+    Operation operation{.kind = is_read ? Operation::Kind::kRead : Operation::Kind::kWrite,
+                        .stage = Operation::Stage::kQueued,
+                        .target = allows_standby ? Operation::Target::kStandby : Operation::Target::kPrimary,
+                        .is_large = draw_chance(50),
+                        .reads_values = is_read || draw_chance(100),
+                        .allows_standby = allows_standby,
+                        .needs_min_position = letter != 'C',
+                        .is_idempotent = letter == 'T' || letter == 'X',
+                        .can_split = letter == 'X',
+                        .byte_count = 1,
+                        .commands = command};
+    if (letter == 'P') operation.kind = Operation::Kind::kPosition;
+    if (letter == 'C') operation.target = Operation::Target::kScanNode;
+    return operation;
+  }
+
   void inject_fault() {
-    if (draw_chance(8)) abandon_node(draw_chance(700) ? cluster_.get_primary_index() : draw_node());
+    if (draw_chance(8) && options_.loses_links)
+      abandon_node(draw_chance(700) ? cluster_.get_primary_index() : draw_node());
     if (draw_chance(8)) {
       const std::uint32_t old_index = cluster_.get_primary_index();
-      const bool is_silent = draw_chance(400);
+      const bool is_silent = draw_chance(400) && options_.loses_links;
       cluster_.start_epoch(draw_node(), is_silent);
       if (is_silent) abandon_node(old_index);
     }
@@ -138,7 +165,7 @@ class QueueSimulation final : private QueueHost {
         node_links.push_back({cluster_.open_link(node_index)});
     }
     if (!node_links.empty() && draw_chance(300)) {
-      routes_.set_status(node_index, cluster_.get_status(node_index));
+      routes_.set_status(node_index, cluster_.get_status(node_index), options_.level);
       fences_.end_epochs_before(routes_.get_newest_epoch());
     }
     for (const OpenLink& source : node_links) receive_frames(cluster_.get_link(source.connection_id).output);
@@ -172,14 +199,25 @@ class QueueSimulation final : private QueueHost {
       std::getline(replies, reply);
       const std::string code = reply.substr(0, reply[0] == '-' ? reply.find_first_of(" \r") : 1);
       outcomes_.insert(fmt::format("{} {}", command[0], code));
-      const std::size_t reply_lsn = code == ":" ? std::stoul(reply.substr(1)) : 0;
+      if (code == "$") std::getline(replies, reply);  // A position.
+      const bool has_lsn = code == ":" || code == "_" || code == "$";
+      const std::size_t reply_lsn =
+          has_lsn ? std::stoul(reply.substr(code == "$" ? reply.find('-') + 1 : 1)) : 0;
       const auto report = [&](std::string_view problem) {
         return fmt::format("{}: {} got {}", problem, command, reply);
       };
-      if (command[0] == 'R') {
-        if (code == ":" && reply_lsn < seen_lsn) return report("stale read");
+      if (code == "-TRIMMED" || code == "-ERR") {
+        // After the hold timeout, the last refusal is the reply.
+        if (ModelCluster::get_holder_index(command) != ModelCluster::kNodeCount &&
+            options_.hold_timeout == 1h)
+          return report("one node's refusal");
       } else if (const auto record = std::ranges::find(log, command); record == log.end()) {
-        if (code == ":") return report("lost write");
+        if (code == ":" && command[0] != 'R' && command[0] != 'L') return report("lost write");
+        if (has_lsn && reply_lsn < std::max(written_lsn, seen_lsn)) return report("stale read");
+        if (code == "_" && reply_lsn > 0 &&
+            (reply_lsn > log.size() || !reply.ends_with(fmt::format(" {}\r", log[reply_lsn - 1]))))
+          return report("discarded state");
+        if (code == "$") continue;  // After UNKNOWN, it may also cover the writes behind it.
       } else {
         const auto lsn = static_cast<std::size_t>(record - log.begin()) + 1;
         if (std::ranges::count(log, command) > 1) return report("duplicate write");
@@ -193,7 +231,7 @@ class QueueSimulation final : private QueueHost {
   }
 
   std::mt19937_64 random_;
-  const Duration hold_timeout_;
+  const Options options_;
   ModelCluster cluster_;
   TimePoint now_;
   RouteTable routes_;
@@ -201,6 +239,7 @@ class QueueSimulation final : private QueueHost {
   GatewayMetrics counters_;
   std::array<std::vector<OpenLink>, ModelCluster::kNodeCount> links_;
   std::vector<std::uint64_t> abandoned_ids_;
+  std::set<std::uint32_t> reported_indexes_;
   std::deque<Client> clients_;
   std::uint64_t last_number_ = 0;
   std::set<std::string> outcomes_;
@@ -211,25 +250,36 @@ std::uint64_t get_seed_count() {
   return text != nullptr ? std::stoul(text) : 500;
 }
 
-std::set<std::string> run_seeds(Duration hold_timeout) {
+std::set<std::string> run_seeds(const QueueSimulation::Options& options) {
   std::set<std::string> outcomes;
   for (std::uint64_t seed = 0; seed < get_seed_count() && !testing::Test::HasFailure(); ++seed) {
-    QueueSimulation simulation(seed, hold_timeout);
+    QueueSimulation simulation(seed, options);
     EXPECT_EQ(simulation.run(), "") << "seed=" << seed;
     outcomes.insert(simulation.get_outcomes().begin(), simulation.get_outcomes().end());
   }
   return outcomes;
 }
 
-// Catches: resend_unlogged_write, keep_read_behind_resend
+// Catches: resend_unlogged_write, keep_read_behind_resend, read_before_unknown_write
 TEST(QueueSimulationTest, OnlyWritesWithoutAnIdFailWhileRequestsCanBeHeld) {
-  EXPECT_THAT(run_seeds(1h),
-              testing::UnorderedElementsAre("T :", "R :", "I :", "I -UNKNOWN", "N :", "N _", "N -UNKNOWN"));
+  EXPECT_THAT(run_seeds({}), testing::UnorderedElementsAre("T :", "R :", "I :", "I -UNKNOWN", "N :", "N _",
+                                                           "N -UNKNOWN", "X :", "X -UNKNOWN", "P $",
+                                                           "L :", "L -TRIMMED", "C +", "C -ERR"));
+}
+
+TEST(QueueSimulationTest, NoWriteGetsUnknownInASwitchover) {
+  EXPECT_THAT(run_seeds({.loses_links = false}), testing::Each(testing::Not(testing::HasSubstr("UNKNOWN"))));
+}
+
+TEST(QueueSimulationTest, RepliesAreTrueWithNodesOfLevel1) {
+  EXPECT_THAT(run_seeds({.level = FeatureLevel::kInitial}),
+              testing::UnorderedElementsAre("T :", "R :", "I :", "I -UNKNOWN", "N :", "N _", "N -UNKNOWN",
+                                            "X :", "X -UNKNOWN", "P $", "C +", "C -ERR"));
 }
 
 // Catches: expire_write_as_refused
 TEST(QueueSimulationTest, ErrorsAfterTheHoldTimeoutAreTrue) {
-  EXPECT_THAT(run_seeds(40ms),
+  EXPECT_THAT(run_seeds({.hold_timeout = 40ms}),
               testing::IsSupersetOf({"T -UNKNOWN", "T -NOQUORUM", "T -BUSY", "I -NOQUORUM", "R -TRYAGAIN"}));
 }
 
@@ -237,8 +287,8 @@ TEST(QueueSimulationTest, OracleDetectsEachMissingGuardOfTheNode) {
   for (const ModelCluster::Guards guards :
        {ModelCluster::Guards{.checks_order = false}, {.checks_epoch = false}, {.applies_fences = false}}) {
     std::string violation;
-    for (std::uint64_t seed = 0; seed < 500 && violation.empty(); ++seed)
-      violation = QueueSimulation(seed, 1h, guards).run();
+    for (std::uint64_t seed = 0; seed < 500 && !violation.starts_with("reordered write"); ++seed)
+      violation = QueueSimulation(seed, {.guards = guards}).run();
     EXPECT_THAT(violation, testing::StartsWith("reordered write"))
         << "checks_order=" << guards.checks_order << " checks_epoch=" << guards.checks_epoch;
   }

@@ -190,6 +190,7 @@ void add_gateway_samples(Samples& samples) {
                          .is_readable = 7,
                          .is_current = 8},
             "a:2");
+  add_frame(link::Level{FeatureLevel{2}});
   add_frame(link::LoginResult{.credential_index = 1, .is_accepted = 2, .role = 3});
   add_frame(link::Reply{.position = position,
                         .client_index = 1,
@@ -197,6 +198,9 @@ void add_gateway_samples(Samples& samples) {
                         .verdict = link::Verdict::kRefused,
                         .is_latest_position = 4},
             "+OK\r\n");
+  samples.add_constant("gateway/request_that_must_decide",
+                       std::string(view_bytes(link::Request{.must_decide = 1})));
+  samples.add_constant("gateway/immutable_reply", std::string(view_bytes(link::Reply{.is_immutable = 1})));
   SITELOG_CHECK(missing_types.empty(), "the frame type {} has no sample", missing_types.begin()->second);
 }
 

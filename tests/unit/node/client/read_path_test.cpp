@@ -146,6 +146,25 @@ TEST_F(ReadPathTest, AfterIsCheckedAgainWhenHistoryChanges) {
   EXPECT_EQ(future_client.receive_reply(), "1");
 }
 
+TEST_F(ReadPathTest, PrimaryRefusesALaterEpochOnceItHasConfirmedItsOwn) {
+  for (const std::string line : {"LOG.READ 41-0", "LOG.READ 0-0 UNTIL 41-0", "ACCOUNT.GET a AT 41-0"})
+    EXPECT_THAT(client_.call(line), StartsWith("-BADPOSITION"));
+  node_.hold_barriers();
+  const std::uint64_t barrier_count = node_.get_barrier_count();
+  client_.send_lines({"AFTER 41-0 GET key"});
+  node_.wait_for_barriers(barrier_count + 1);
+  EXPECT_FALSE(client_.has_reply());
+  node_.complete_barriers();
+  EXPECT_THAT(client_.receive_reply(), StartsWith("-BADPOSITION"));
+}
+
+TEST_F(ReadPathTest, ScanContinuesWhileItsNodeAwaitsANewEpoch) {
+  client_.call("MSET a 1 b 2");
+  const std::string cursor = get_cursor(client_.call("SCAN 0 COUNT 1"));
+  node_.update_state([](auto& state) { state.is_readable = false; });
+  EXPECT_THAT(client_.call(fmt::format("SCAN {} COUNT 1", cursor)), HasSubstr("[b]"));
+}
+
 TEST_F(ReadPathTest, RejectsBadAfterArguments) {
   EXPECT_THAT(client_.call_pipeline({"AFTER x GET key", "AFTER 1-999999 GET key", "LOG.READ 1"}),
               Each(StartsWith("-BADPOSITION")));
@@ -409,17 +428,19 @@ TEST_F(ReadPathTest, PositionCoversTheExpiryThatLogReadReported) {
               ElementsAre(HasSubstr("key"), key_position, HasSubstr("payload_expired 1"), expiry_position));
 }
 
-TEST_F(ReadPathTest, PositionInsideMultiCoversAnExpiryThatOvertookItsReply) {
+TEST_F(ReadPathTest, PositionAfterMultiCoversAnExpiryThatOvertookItsReply) {
   client_.call("TRANSFER t1 a b 1 document");
   node_.hold_commits();
   client_.send_lines({"MULTI", "SET key 1", "TRANSFER.GET t1", "POSITION", "EXEC"});
   node_.wait_for_records(2);
+  const std::string transaction_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
   node_.expire_payloads();
   node_.wait_for_records(3);
   node_.commit_log();
   const std::string expiry_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
   EXPECT_THAT(client_.receive_replies(5).back(),
-              testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(expiry_position + "]")));
+              testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(transaction_position + "]")));
+  EXPECT_EQ(client_.call("POSITION"), expiry_position);
 }
 
 TEST_F(ReadPathTest, DelayedScanRequestLeavesLaterCursorsValid) {

@@ -57,6 +57,15 @@ TEST_F(TransactionTest, OversizedTransactionLogsNothing) {
   EXPECT_EQ(node_.get_record_count(), 1U);
 }
 
+TEST_F(TransactionTest, OptionsCountTowardsTheLimitWithTheirFraming) {
+  TestClient::Command command{"SET", "key", "value"};
+  command.resize(260'000, "NX");
+  client_.call("MULTI");
+  for (int count = 0; count < 25; ++count) client_.send_command(command);
+  EXPECT_THAT(client_.receive_replies(25), testing::Contains(StartsWith("-ERR the transaction exceeds")));
+  EXPECT_THAT(client_.call("EXEC"), StartsWith("-EXECABORT"));
+}
+
 TEST_F(TransactionTest, OversizedReplyLogsNothing) {
   client_.send_command({"SET", "large", std::string(kMiB, 'v')});
   ASSERT_EQ(client_.receive_reply(), "OK");

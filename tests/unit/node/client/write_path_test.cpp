@@ -320,9 +320,11 @@ TEST(WriteTimeoutTest, UnconfirmedWriteGetsUnknownAndMayStillCommit) {
   node.hold_commits();
   TestClient client = node.connect();
   EXPECT_THAT(client.call("SET key 1"), StartsWith("-UNKNOWN"));
-  EXPECT_EQ(client.call("GET key"), "nil");
+  EXPECT_EQ(node.connect().call("GET key"), "nil");
+  client.send_lines({"GET key"});
+  EXPECT_FALSE(client.has_reply()) << "the connection's own read must wait until the write is decided";
   node.commit_log();
-  EXPECT_EQ(client.call("GET key"), "1");
+  EXPECT_EQ(client.receive_reply(), "1");
 }
 
 TEST(WriteFrameTest, FrameIntervalSeparatesFramesAndLosesNoWrite) {

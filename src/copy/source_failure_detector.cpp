@@ -37,6 +37,7 @@ void SourceFailureDetector::record_log_failure(Lsn lsn, const Error& error, Time
   // No attempt is made while the receiver is cut off, and that time says nothing about the source.
   failure.duration += std::min(now - std::exchange(failure.last_time, now), kStallTimeout);
   failure.reason = fmt::format("no member supplies its log at lsn={}: {}", lsn, error.message);
+  idle_states_[source_].log_failure_reason = failure.reason;
 }
 
 bool SourceFailureDetector::has_log_failure(TimePoint now) const {
@@ -76,6 +77,9 @@ std::optional<CopyFailure> SourceFailureDetector::find_failure(const CopyState& 
   const bool has_error = !idle.source_error.empty() || !idle.local_error.empty();
   if (idle.duration < (has_error ? kErrorTimeout : kIdleTimeout) + state.extra_timeout) return std::nullopt;
   if (!idle.local_error.empty()) return CopyFailure{"", idle.local_error};
+  // The idle time starts before the first failed download, so it can expire before the frame's own timeout.
+  if (!idle.log_failure_reason.empty())
+    return CopyFailure{source_, idle.log_failure_reason, /*is_log_damaged=*/true};
   if (has_error) return CopyFailure{source_, idle.source_error};
   return CopyFailure{source_, state.awaited_checkpoint_lsn
                                   ? fmt::format("it has sent no checkpoint that includes LSN {}",

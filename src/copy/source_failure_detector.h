@@ -50,8 +50,9 @@ class SourceFailureDetector {
   // The wait for one source since the last progress of the copy.
   struct IdleState {
     Duration duration{};
-    std::string source_error;  // Both are the last ones.
+    std::string source_error;  // All are the last ones.
     std::string local_error;
+    std::string log_failure_reason;
   };
 
   std::optional<CopyFailure> find_failure(const CopyState& state);

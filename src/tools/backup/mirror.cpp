@@ -95,6 +95,7 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
 
   std::set<std::string> used_sources;
   std::string error;
+  bool is_log_damaged = false;
   const net::PeriodicTimer timer(guest.io_context, kTickInterval, [&] {
     guest.client.handle_tick();
     guest.engine.handle_tick();
@@ -103,12 +104,13 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
     copier.handle_tick();
     const std::optional<replication::CopyFailure> failure = copier.take_failure();
     if (!failure) return;
+    is_log_damaged |= failure->is_log_damaged;
     if (failure->source.empty() || copy_sources.peers.size() == 1) {
       error = fmt::format(
           "cannot copy {}: {}. Run the command again to resume{}",
           failure->source.empty() ? "to " + options.directory.string() : "from " + failure->source,
           failure->reason,
-          failure->is_log_damaged && !options.allows_damaged_log
+          is_log_damaged && !options.allows_damaged_log
               ? ", with --allow-damaged-log if no intact copy of that log is left"
               : "");
       return;

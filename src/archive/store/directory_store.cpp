@@ -24,11 +24,24 @@ constexpr auto kMaxIncompleteAge = std::chrono::hours(1);
 constexpr std::size_t kMaxCachedDirectoryCount = 1024;
 constexpr auto kCancellationTimeout = std::chrono::seconds(5);
 
+// Otherwise: a repair that root runs leaves private objects and directories that no node can use.
+Result<> inherit_owner(const path& created_path, const path& directory) {
+  if (::geteuid() != 0) return {};
+  struct stat parent {};
+  struct stat created {};
+  if (::stat(directory.c_str(), &parent) == 0 && ::lstat(created_path.c_str(), &created) == 0 &&
+      (parent.st_uid == created.st_uid || ::lchown(created_path.c_str(), parent.st_uid, parent.st_gid) == 0))
+    return {};
+  return make_error(ErrorCode::kIo, "cannot give {} the owner of {}: {}", created_path.native(),
+                    directory.native(), convert_errno().message);
+}
+
 // An aligned buffer bypasses the page cache, except for its last partial block.
-Result<> write_file(const path& file_path, std::string_view bytes) {
+Result<> write_file(const path& file_path, const path& target_directory, std::string_view bytes) {
   env::FileSystem& file_system = env::get_posix_file_system();
   const auto file = file_system.open_file(file_path, env::OpenMode::kCreate, env::Caching::kBuffered);
   SITELOG_RETURN_IF_ERROR(file);
+  SITELOG_RETURN_IF_ERROR(inherit_owner(file_path, target_directory));
   const bool is_aligned = reinterpret_cast<std::uintptr_t>(bytes.data()) % env::kBlockBytes == 0;
   const std::size_t direct_bytes = is_aligned ? align_down(bytes.size(), env::kBlockBytes) : 0;
   if (direct_bytes != 0) {
@@ -125,8 +138,12 @@ class DirectoryStore final : public ObjectStore {
          entry.increment(error)) {
       const std::string name = entry->path().filename();
       if (name.starts_with('.') || name == "lost+found") continue;
-      std::error_code ignored;
-      entries.push_back(entry->is_directory(ignored) ? name + '/' : name);
+      std::error_code type_error;
+      entries.push_back(entry->is_directory(type_error) ? name + '/' : name);
+      // Otherwise: a directory counts as a file, and the listing omits its objects.
+      if (type_error)
+        return make_error(ErrorCode::kIo, "cannot examine {}: {}", entry->path().native(),
+                          type_error.message());
     }
     if (error) {
       SITELOG_RETURN_IF_ERROR(check_root());
@@ -163,6 +180,7 @@ class DirectoryStore final : public ObjectStore {
         return make_error(errno == ENOENT ? ErrorCode::kIo : convert_errno().code,
                           "cannot create the directory {}: {}", directory.native(), convert_errno().message);
       }
+      if (is_new) SITELOG_RETURN_IF_ERROR(inherit_owner(directory, parent));
       std::unique_lock lock(mutex_);
       if (is_new) durable_directories_.erase(directory);
       if (durable_directories_.contains(directory)) continue;
@@ -196,15 +214,16 @@ class DirectoryStore final : public ObjectStore {
     SITELOG_RETURN_IF_ERROR(create_directories(name.parent_path()));
     const path incomplete_path = root_ / kIncompleteDirectory / fmt::format("{:016x}", make_random_id());
     const path object_path = root_ / name;
-    Result<bool> result = write_file(incomplete_path, bytes).and_then([&]() -> Result<bool> {
-      const bool is_created = publish(incomplete_path.c_str(), object_path.c_str()) == 0;
-      if (!is_created && errno != EEXIST)
-        return wrap_error(convert_errno(), "cannot create {}", object_path.native());
-      // Also if it exists: its writer may have ended before this sync.
-      return env::get_posix_file_system().sync_directory(object_path.parent_path()).map([&] {
-        return is_created;
-      });
-    });
+    Result<bool> result =
+        write_file(incomplete_path, object_path.parent_path(), bytes).and_then([&]() -> Result<bool> {
+          const bool is_created = publish(incomplete_path.c_str(), object_path.c_str()) == 0;
+          if (!is_created && errno != EEXIST)
+            return wrap_error(convert_errno(), "cannot create {}", object_path.native());
+          // Also if it exists: its writer may have ended before this sync.
+          return env::get_posix_file_system().sync_directory(object_path.parent_path()).map([&] {
+            return is_created;
+          });
+        });
     ::unlink(incomplete_path.c_str());
     if (!result && result.error().code == ErrorCode::kNotFound) result.error().code = ErrorCode::kIo;
     return result;

@@ -1,5 +1,7 @@
 #include "archive/store/retrying_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <thread>
 
@@ -44,13 +46,14 @@ class RetryingStore final : public ObjectStore {
         is_working_ = !has_failed;
         return result;
       }
+      if (retry_index == 0) spdlog::warn("repeating a request to {}: {}", get_url(), result.error().message);
       std::this_thread::sleep_for(first_delay_ * (1 << retry_index));
     }
   }
 
   const std::shared_ptr<ObjectStore> store_;
   const Duration first_delay_;
-  std::atomic<bool> is_working_ = false;
+  std::atomic<bool> is_working_ = true;
 };
 
 }  // namespace

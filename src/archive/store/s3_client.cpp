@@ -4,6 +4,7 @@
 #include <curl/curl.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/check.h"
@@ -20,7 +21,17 @@ constexpr auto kLookupInterval = std::chrono::seconds(5);
 
 using CurlList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
-bool is_retryable(long status) { return status == 409 || status == 429 || status == 500 || status == 503; }
+bool is_retryable(const S3Client::Response& response) {
+  constexpr std::array<long, 7> kStatuses{408, 409, 429, 500, 502, 503, 504};
+  return std::ranges::count(kStatuses, response.status) != 0 ||
+         (response.status == 400 && parse_s3_error_code(response.body) == "RequestTimeout");
+}
+
+// Unlike a timeout or a refused connection, these do not indicate an outage.
+bool is_connection_reset(CURLcode code) {
+  return code == CURLE_SEND_ERROR || code == CURLE_RECV_ERROR || code == CURLE_GOT_NOTHING ||
+         code == CURLE_PARTIAL_FILE;
+}
 
 std::string format_content_md5(std::string_view body) {
   std::array<unsigned char, 16> digest{};
@@ -85,7 +96,8 @@ Result<S3Credentials> S3Client::read_credentials() const {
       env::read_whole_file(env::get_posix_file_system(), options_.credentials_file, env::Caching::kBuffered)
           .and_then([](const SharedBytes& text) { return parse_s3_credentials(text.get_view()); });
   if (credentials) return *credentials;
-  return make_error("credentials_file {}: {}", options_.credentials_file.native(),
+  // A key rotation can leave the file empty for a moment, so callers repeat the request.
+  return make_error(ErrorCode::kIo, "credentials_file {}: {}", options_.credentials_file.native(),
                     credentials.error().message);
 }
 
@@ -116,17 +128,20 @@ S3Client::Handle S3Client::take_handle() {
 Result<S3Client::Response> S3Client::send_request(const Request& request) {
   Handle handle = take_handle();
   if (!handle) return make_error(ErrorCode::kIo, "libcurl cannot create a handle");
-  Result<Response> response = send_once(request, handle.get());
-  for (int attempt = 1; attempt < kMaxAttemptCount && response && is_retryable(response->status); ++attempt) {
+  bool is_reset = false;
+  Result<Response> response = send_once(request, handle.get(), is_reset);
+  for (int attempt = 1; attempt < kMaxAttemptCount && (response ? is_retryable(*response) : is_reset);
+       ++attempt) {
     std::this_thread::sleep_for(kFirstRetryDelay * (1 << (attempt - 1)));
-    response = send_once(request, handle.get());
+    response = send_once(request, handle.get(), is_reset);
   }
   const std::lock_guard lock(mutex_);
   idle_handles_.push_back(std::move(handle));
   return response;
 }
 
-Result<S3Client::Response> S3Client::send_once(const Request& request, void* handle) {
+Result<S3Client::Response> S3Client::send_once(const Request& request, void* handle, bool& is_reset) {
+  is_reset = false;
   if (is_cancelled_) return make_error(ErrorCode::kIo, "the request was cancelled");
   const Result<S3Credentials> credentials = read_credentials();
   SITELOG_RETURN_IF_ERROR(credentials);
@@ -163,6 +178,7 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, void* han
   if (!options_.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Debian's default adds the system's authorities.
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // Each new connection reads the file again.
   }
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -181,6 +197,7 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, void* han
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
   curl_easy_reset(handle);  // Keeps the connection.
   if (code == CURLE_OK) return response;
+  is_reset = is_connection_reset(code);
   if (code == CURLE_ABORTED_BY_CALLBACK) {
     if (is_cancelled_) return make_error(ErrorCode::kIo, "the request was cancelled");
     return make_error(ErrorCode::kIo, "no progress within {} s", to_seconds(options_.timeout));

@@ -27,7 +27,8 @@ class S3Client {
 
   S3Client(S3Address address, LocationOptions options);
 
-  // Repeats a request a few times if the server asks for that. Returns an error only if there was no reply.
+  // Repeats a request a few times if the server asks for that, or resets the connection. Returns an error
+  // only if there was no reply.
   Result<Response> send_request(const Request& request);
   void cancel_requests() { is_cancelled_ = true; }
   // Each request reads the file again, so that new keys need no restart.
@@ -39,7 +40,7 @@ class S3Client {
   // Returns an entry for CURLOPT_RESOLVE. Only the first lookup in the process waits for a slow name server.
   Result<std::string> resolve_endpoint();
   Handle take_handle();
-  Result<Response> send_once(const Request& request, void* handle);
+  Result<Response> send_once(const Request& request, void* handle, bool& is_reset);
 
   const S3Address address_;
   const LocationOptions options_;

@@ -2,6 +2,8 @@
 // SITELOG_TEST_S3_CREDENTIALS_FILE name a server with the bucket "sitelog".
 #include <gmock/gmock.h>
 #include <httplib.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
@@ -117,7 +119,28 @@ TEST(DirectoryStoreTest, MissingRootIsAnOutageAndIsNotCreated) {
   EXPECT_FALSE(exists(root));
 }
 
-TEST(RetryingStoreTest, RepeatsOnlyWhileTheLocationWasWorking) {
+TEST(DirectoryStoreTest, EntryThatCannotBeExaminedFailsTheListing) {
+  const test_support::TemporaryDirectory directory;
+  std::filesystem::create_directory_symlink("loop", directory.get_path() / "loop");
+  const auto store = get_or_throw(open_location({"file://" + directory.get_path().string()}));
+  EXPECT_FALSE(store->list_after("", "", SIZE_MAX));
+}
+
+TEST(DirectoryStoreTest, ObjectsThatRootWritesBelongToTheOwnerOfTheLocation) {
+  constexpr uid_t kServiceUid = 65534;
+  const test_support::TemporaryDirectory directory;
+  if (chown(directory.get_path().c_str(), kServiceUid, kServiceUid) != 0) GTEST_SKIP() << "it needs root";
+  const auto store = get_or_throw(open_location({"file://" + directory.get_path().string()}));
+  get_or_throw(store->put_if_absent("a/created", "x"));
+  get_or_throw(store->replace("a/replaced", "x"));
+  for (const char* name : {".incomplete", "a", "a/created", "a/replaced"}) {
+    struct stat status {};
+    ASSERT_EQ(stat((directory.get_path() / name).c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, kServiceUid) << name;
+  }
+}
+
+TEST(RetryingStoreTest, RepeatsUnlessTheLastRequestFailedForGood) {
   using Fault = test_support::FaultyObjectStore::Fault;
   const auto faulty_store = std::make_shared<test_support::FaultyObjectStore>();
   int failure_count = 0;
@@ -129,11 +152,11 @@ TEST(RetryingStoreTest, RepeatsOnlyWhileTheLocationWasWorking) {
     failure_count = count;
     return store->replace("name", "x").has_value();
   };
-  EXPECT_FALSE(survives_failures(1));
-  EXPECT_TRUE(survives_failures(0));
   EXPECT_TRUE(survives_failures(4));
   EXPECT_FALSE(survives_failures(5));
   EXPECT_FALSE(survives_failures(1));
+  EXPECT_TRUE(survives_failures(0));
+  EXPECT_TRUE(survives_failures(4));
 }
 
 TEST(LocationTest, RefusesInvalidUrls) {
@@ -152,6 +175,61 @@ TEST(LocationTest, InvalidCredentialsAreRefusedAndNotQuoted) {
   std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = top secret\n";
   EXPECT_THAT(store->replace("object", "").error().message,
               AllOf(testing::HasSubstr("aws_secret_access_key"), Not(testing::HasSubstr("top"))));
+}
+
+TEST(LocationTest, EmptyCredentialsFileIsAnOutage) {
+  const test_support::TemporaryDirectory directory;
+  const LocationOptions options{"s3://b?endpoint=http://127.0.0.1:1", directory.get_path() / "credentials"};
+  std::ofstream(options.credentials_file).flush();
+  const Error error = get_or_throw(open_location(options))->read_object("object").error();
+  EXPECT_THAT(error.message, testing::HasSubstr("credentials_file"));
+  EXPECT_EQ(error.code, ErrorCode::kIo);
+}
+
+TEST(LocationTest, S3RepeatsARequestAfterAGatewayErrorOrATruncatedReply) {
+  httplib::Server server;
+  std::atomic<int> request_count = 0;
+  server.Get("/b/object", [&](const httplib::Request&, httplib::Response& response) {
+    const int index = request_count++;
+    if (index == 0) response.status = 502;
+    if (index == 1) response.set_content_provider(10, "text/plain", [](auto, auto, auto&) { return false; });
+    if (index == 2) response.set_content("content", "text/plain");
+  });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread server_thread([&] { server.listen_after_bind(); });
+  while (!server.is_running()) std::this_thread::yield();
+  const test_support::TemporaryDirectory directory;
+  const LocationOptions options{fmt::format("s3://b?endpoint=http://127.0.0.1:{}", port),
+                                directory.get_path() / "credentials"};
+  std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = secret\n";
+  const Result<SharedBytes> bytes = get_or_throw(open_location(options))->read_object("object");
+  EXPECT_EQ(bytes ? std::string(bytes->get_view()) : bytes.error().message, "content");
+  server.stop();
+}
+
+TEST(LocationTest, S3ReadsTheCaFileForEachConnection) {
+  const test_support::TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  for (const char* name : {"old", "new"}) {
+    const std::string command = fmt::format(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={1} "
+        "-addext subjectAltName=IP:127.0.0.1 -out {0}/{1}.crt -keyout {0}/{1}.key 2>/dev/null",
+        root.native(), name);
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(concurrency-mt-unsafe,cert-env33-c)
+  }
+  httplib::SSLServer server((root / "new.crt").c_str(), (root / "new.key").c_str());
+  server.Get("/b/object", [](const httplib::Request&, httplib::Response& response) { response.body = "x"; });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread server_thread([&] { server.listen_after_bind(); });
+  while (!server.is_running()) std::this_thread::yield();
+  std::ofstream(root / "credentials") << "aws_access_key_id = id\naws_secret_access_key = secret\n";
+  auto store = get_or_throw(open_location(
+      {fmt::format("s3://b?endpoint=https://127.0.0.1:{}", port), root / "credentials", root / "old.crt"}));
+  EXPECT_FALSE(store->read_object("object"));
+  std::filesystem::rename(root / "new.crt", root / "old.crt");
+  EXPECT_TRUE(store->read_object("object"));
+  store.reset();
+  server.stop();
 }
 
 TEST(LocationTest, S3KeepsItsAddressesWhileTheNameServerIsSilent) {

@@ -1,6 +1,7 @@
 #include "archive/format/restorable_ranges.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/format/object_download.h"
 #include "consensus/record/epoch_range.h"
@@ -96,7 +97,8 @@ class RangeSearch {
 
   // A manifest of a release before 0.5.0 can need any earlier log that it does not carry.
   static LsnRanges list_required_log(const CheckpointName& name, const CheckpointManifest& manifest) {
-    const auto parse = [](const auto& list) { return replication::parse_ranges(list).value_or(LsnRanges{}); };
+    // parse_manifest has validated both lists.
+    const auto parse = [](const auto& list) { return replication::parse_ranges(list).value(); };
     const LsnRanges stated = parse(manifest.required_log());
     return unite_ranges(
         stated.empty() ? subtract_ranges({{Lsn{}, name.lsn}}, parse(manifest.unarchived_ranges())) : stated,
@@ -174,6 +176,14 @@ const RestorableRange* Restorability::find_range(Lsn cut_lsn) const {
     if (incomplete_range == nullptr) incomplete_range = &range;
   }
   return incomplete_range;
+}
+
+LsnRanges Restorability::list_cuts() const {
+  LsnRanges cuts;
+  for (const RestorableRange& range : std::views::reverse(ranges)) {
+    if (cuts.empty() || cuts.back().end < range.first_lsn) cuts.push_back({range.first_lsn, range.last_lsn});
+  }
+  return cuts;
 }
 
 Result<Restorability> RestorabilityScanner::find_restorable_ranges(const RestorabilityQuery& query) {

@@ -33,6 +33,8 @@ struct RejectedCheckpoint {
 struct Restorability {
   // Returns the newest range that has `cut_lsn`, if possible one without `missing_log`, or null.
   const RestorableRange* find_range(Lsn cut_lsn) const;
+  // Returns the union of `ranges`. Here the end of a range is a restorable cut too.
+  LsnRanges list_cuts() const;
 
   std::string defect;  // Why nothing is restorable, if the branch object or the cluster record is missing.
   Lsn start_lsn;       // Of the archive.

@@ -1,6 +1,7 @@
 // Checks every object of a history in every location, and repairs it from another location.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "archive/format/branch.h"
@@ -15,13 +16,16 @@ struct ChainPoint {
 };
 
 struct VerificationOptions {
+  Lsn get_due_lsn(std::size_t index) const { return due_lsns.empty() ? Lsn::max() : due_lsns[index]; }
+
   BranchId branch;
   // From the cluster's log. Without it, the last object is trusted, and its loss everywhere goes unnoticed.
   std::optional<ChainPoint> head;
-  LsnRanges gaps;  // Likewise. An object in one never counted.
-                   // By location: the end of the log that it must hold already. Empty means all of it.
+  LsnRanges gaps;  // An object in one never counted. Without `head`, the checkpoints' manifests supply them.
+  // By location: the end of the log that it must hold already. Empty means all of it.
   std::vector<Lsn> due_lsns;
   bool should_repair = true;
+  bool is_archiving = false;  // The cluster is about to upload more log.
 };
 
 struct ObjectProblem {
@@ -29,6 +33,7 @@ struct ObjectProblem {
   std::string subject;
   std::string description;
   bool is_repaired = false;
+  bool is_unreadable = false;  // A request failed, so the object may be intact.
 };
 
 struct VerificationReport {
@@ -37,6 +42,8 @@ struct VerificationReport {
   Lsn start_lsn;
   Lsn end_lsn;
   std::vector<ObjectProblem> problems;
+  std::map<std::string, LsnRanges>
+      restorable_cuts;  // By URL, as in Restorability::list_cuts. Absent if unknown.
 };
 
 // Fails only if a listing fails, or if no location has a valid branch object.

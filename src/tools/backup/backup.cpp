@@ -21,6 +21,7 @@
 #include "tools/backup/damaged_log.h"
 #include "tools/backup/mirror.h"
 #include "tools/backup/mirror_history.h"
+#include "tools/backup/payload_report.h"
 
 namespace sitelog::admin {
 namespace {
@@ -46,8 +47,10 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
     const Result<> confirmation = confirm_epoch(client, state);
     const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
     const Result<Lsn> confirmed_lsn = find_confirmed_lsn(state, confirmation, nodes);
-    SourcePlan plan{state.view.record(), rank_sources(state, nodes, confirmed_lsn.has_value(), previous_name),
-                    options.allows_stale ? Lsn{} : confirmed_lsn.value_or(Lsn{}), confirmed_lsn.has_value()};
+    SourcePlan plan{
+        state.view.record(),
+        rank_sources(state, nodes, confirmed_lsn.has_value(), previous_name, client.get_config().storage),
+        options.allows_stale ? Lsn{} : confirmed_lsn.value_or(Lsn{}), confirmed_lsn.has_value()};
     if (!options.source.empty())
       plan.sources = {state.membership->get_member(get_or_throw(state.find_member_index(options.source)))};
     if (plan.sources.empty()) throw std::runtime_error("no member is reachable, registered and not suspect");
@@ -119,6 +122,30 @@ Report make_report(const Backup& backup, std::vector<Backup> backups, std::uint6
               format_rounded_byte_count(transferred_bytes), fmt::join(ranges, ", "))};
 }
 
+void add_absent_log(const Backup& backup, Report& report) {
+  const replication::CopyDisk& disk = replication::get_posix_copy_disk();
+  const store::StorageState state = get_or_throw(disk.inspect_store(backup.path / "store"));
+  LsnRanges segments;
+  for (const BackupFile& file : backup.manifest.files()) {
+    const auto name = log::parse_segment_name(std::filesystem::path(file.path()).filename().native());
+    if (name && file.byte_count() != 0)
+      segments = unite_ranges(segments, {{name->start_lsn, name->start_lsn + file.byte_count()}});
+  }
+  add_damaged_log(list_damaged_log(backup.path), report);
+  add_archive_only_log(list_archive_only_log(state, segments), report);
+  add_lost_log(subtract_ranges(state.log_payload_ranges, segments), report);
+}
+
+bool is_backup_directory(const std::filesystem::path& directory) {
+  if (!exists(directory) || exists(directory / "mirror") ||
+      std::ranges::any_of(std::filesystem::directory_iterator(directory), has_backup_name))
+    return true;
+  // These remain after the operator has deleted the backups and the mirror.
+  return std::ranges::all_of(list_volume_entries(directory), [&](const std::filesystem::path& entry) {
+    return entry.filename() == "lock" || (entry.filename() == kStagingName && exists(directory / "lock"));
+  });
+}
+
 // The backup is complete even if no member hears of it.
 void announce_backup(const ClusterClient& client, const BackupManifest& manifest) {
   node::NodeRequest request;
@@ -129,14 +156,24 @@ void announce_backup(const ClusterClient& client, const BackupManifest& manifest
 }
 
 void repair_backups(const std::vector<DamagedFile>& damaged_files, const Backup& intact, Report& report) {
-  report.json["repaired_files"] = report.json["damaged_files"] = Json::array();
+  report.json["repaired_files"] = report.json["damaged_files"] = report.json["unreadable_files"] =
+      Json::array();
   BackupRepairer repairer(intact);
   for (const DamagedFile& damaged : damaged_files) {
     if (!exists(damaged.backup_path)) continue;  // The operator has deleted it meanwhile.
+    const std::string path = damaged.get_path();
     const bool is_repaired = repairer.repair_file(damaged);
-    report.json[is_repaired ? "repaired_files" : "damaged_files"].push_back(damaged.get_path());
-    report.text += fmt::format("{}: {}\n", is_repaired ? "Repaired" : "DAMAGED; delete its backup",
-                               damaged.get_path().string());
+    if (is_repaired) {
+      report.json["repaired_files"].push_back(path);
+      report.text += fmt::format("Repaired: {}\n", path);
+    } else if (damaged.read_error.empty()) {
+      // Its other files can hold the last copy of a payload.
+      report.json["damaged_files"].push_back(path);
+      report.text += fmt::format("DAMAGED; move its backup out of this directory: {}\n", path);
+    } else {
+      report.json["unreadable_files"].push_back(path);
+      report.text += fmt::format("UNREADABLE; it may be intact: {}: {}\n", path, damaged.read_error);
+    }
     report.is_success &= is_repaired;
   }
 }
@@ -145,8 +182,7 @@ void repair_backups(const std::vector<DamagedFile>& damaged_files, const Backup&
 
 Report create_backup(const ClusterClient& client, const ClusterState& state, const BackupOptions& options) {
   const std::filesystem::path mirror_path = options.directory / "mirror";
-  if (exists(options.directory) && !list_volume_entries(options.directory).empty() && !exists(mirror_path) &&
-      std::ranges::none_of(std::filesystem::directory_iterator(options.directory), has_backup_name)) {
+  if (!is_backup_directory(options.directory)) {
     throw std::runtime_error(
         fmt::format("--to: {} is neither empty nor a backup directory", options.directory.string()));
   }
@@ -164,7 +200,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
   auto damaged_files =
       options.should_skip_verification ? std::vector<DamagedFile>() : scrub_backups(backups, mirror_path);
   for (const UnreadableBackup& unreadable : unreadable_backups)
-    damaged_files.emplace_back(unreadable.path).file.set_path("manifest");
+    damaged_files.push_back(make_damaged_file(unreadable.path, "manifest", unreadable.error));
 
   if (previous != nullptr &&
       exists(mirror_path / "source")) {  // Keeps the log in the mirror of an earlier release.
@@ -174,10 +210,10 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
     remove(mirror_path / "source");
   }
   // An interrupted backup can have changed the source.
-  std::string mirror_source = replication::read_progress(env::get_posix_file_system(), mirror_path)
-                                  .value_or(replication::CopyProgress())
-                                  .source()
-                                  .name();
+  // That only affects the choice of the source, so an unreadable file does not matter.
+  std::string mirror_source;
+  if (const auto progress = replication::read_progress(env::get_posix_file_system(), mirror_path))
+    mirror_source = progress->source().name();
   if (mirror_source.empty() && previous != nullptr) mirror_source = previous->manifest.source();
   const SourcePlan plan = plan_sources(client, options, mirror_source);
   discard_diverged_mirror(mirror_path, previous, plan.record);
@@ -199,7 +235,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
     if (staged) {
       const Backup backup = publish_backup(staging_path, std::move(manifest));
       Report report = make_report(backup, backups, transferred_bytes);
-      add_damaged_log(list_damaged_log(backup.path), report);
+      add_absent_log(backup, report);
       repair_backups(damaged_files, backup, report);
       if (plan.has_confirmed_epoch) announce_backup(client, backup.manifest);
       return report;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 
+#include "archive/format/object_download.h"
 #include "copy/copy_check.h"
 #include "tools/backup/file_inspection.h"
 
@@ -16,7 +17,7 @@ namespace {
 using std::filesystem::path;
 using FileId = std::pair<dev_t, ino_t>;
 
-// All missing files have the same id.
+// All missing or inaccessible files have the same id.
 FileId find_file_id(const path& file_path) {
   struct stat status {};
   return stat(file_path.c_str(), &status) == 0 ? FileId{status.st_dev, status.st_ino} : FileId{};
@@ -33,14 +34,14 @@ std::set<FileId> list_verified_files(const std::vector<Backup>& backups) {
   return ids;
 }
 
-bool can_open_store(const Backup& backup) {
-  return replication::check_store_copy(replication::get_posix_copy_disk(), backup.path / "store",
-                                       backup.get_position())
-      .or_else([](const Error& error) { spdlog::warn("{}", error.message); })
-      .has_value();
-}
-
 }  // namespace
+
+DamagedFile make_damaged_file(const path& backup_path, const std::string& name, const Error& error) {
+  DamagedFile damaged{.backup_path = backup_path,
+                      .read_error = archive::is_missing_or_damaged(error) ? "" : error.message};
+  damaged.file.set_path(name);
+  return damaged;
+}
 
 std::vector<DamagedFile> scrub_backups(const std::vector<Backup>& backups, const path& mirror_path) {
   const std::set<FileId> verified_ids = list_verified_files(backups);
@@ -53,23 +54,29 @@ std::vector<DamagedFile> scrub_backups(const std::vector<Backup>& backups, const
     for (const BackupFile& file : backup.manifest.files()) {
       const path file_path = backup.path / file.path();
       const FileId id = find_file_id(file_path);
-      if (!inspections.contains(id))
+      if (id == FileId{} || !inspections.contains(id))
         inspections[id] = verified_ids.contains(id) ? scan_file(file_path) : inspect_file(file_path);
       const Result<> checked = inspections[id].check_content(history, file.checksum());
       if (checked) continue;
       problems[id] = checked.error().message;
-      damaged_files.push_back({backup.path, file, inspections[id].checksum == file.checksum()});
+      DamagedFile& damaged =
+          damaged_files.emplace_back(make_damaged_file(backup.path, file.path(), checked.error()));
+      damaged.file = file;
+      damaged.has_invalid_checksum = inspections[id].checksum == file.checksum();
     }
-    if (!backup.manifest.has_verified_content() && damaged_files.size() == previous_count &&
-        !can_open_store(backup))
-      damaged_files.emplace_back(backup.path).file.set_path("store");
+    if (backup.manifest.has_verified_content() || damaged_files.size() != previous_count) continue;
+    const auto state = replication::check_store_copy(replication::get_posix_copy_disk(),
+                                                     backup.path / "store", backup.get_position());
+    if (state) continue;
+    spdlog::warn("{}", state.error().message);
+    damaged_files.push_back(make_damaged_file(backup.path, "store", state.error()));
   }
   for (const char* name : kBackupSubdirectories) {
     if (!exists(mirror_path / name)) continue;
     for (const auto& entry : std::filesystem::directory_iterator(mirror_path / name)) {
       const auto problem = problems.find(find_file_id(entry.path()));
       if (problem == problems.end()) continue;
-      spdlog::warn("copying {} again, because it is damaged: {}", entry.path().string(), problem->second);
+      spdlog::warn("copying {} again, because its check failed: {}", entry.path().string(), problem->second);
       std::filesystem::remove(entry.path());
     }
   }

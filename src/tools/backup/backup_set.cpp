@@ -146,7 +146,8 @@ Result<Backup> load_backup(const std::filesystem::path& path) {
   }
   SITELOG_RETURN_IF_ERROR(content);
   Backup backup{path};
-  if (!*content || !backup.manifest.ParseFromString(**content)) return make_error("it has no valid manifest");
+  if (!*content || !backup.manifest.ParseFromString(**content))
+    return make_error(ErrorCode::kCorruption, "it has no valid manifest");
   return consensus::upgrade_record(*backup.manifest.mutable_record()).map([&] { return std::move(backup); });
 }
 
@@ -157,7 +158,7 @@ BackupSet load_backups(const std::filesystem::path& directory) {
     if (Result<Backup> backup = load_backup(entry.path())) {
       set.backups.push_back(std::move(*backup));
     } else {
-      set.unreadable_backups.push_back({entry.path(), backup.error().message});
+      set.unreadable_backups.push_back({entry.path(), backup.error()});
     }
   }
   sort_backups(set.backups);

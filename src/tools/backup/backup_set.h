@@ -37,7 +37,7 @@ std::optional<std::int64_t> parse_backup_time_ms(const std::filesystem::path& pa
 // A backup whose position and files are unknown, because its manifest is missing or cannot be read.
 struct UnreadableBackup {
   std::filesystem::path path;
-  std::string reason;
+  Error error;
 };
 
 struct BackupSet {

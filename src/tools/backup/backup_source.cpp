@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/reports/archive_status.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -40,14 +41,26 @@ Result<Lsn> find_confirmed_lsn(const ClusterState& state, const Result<>& confir
 
 std::vector<consensus::Member> rank_sources(const ClusterState& state,
                                             std::vector<consensus::NodeState> nodes, bool has_primary,
-                                            const std::string& previous_name) {
+                                            const std::string& previous_name,
+                                            const config::StorageConfig& storage) {
   std::erase_if(nodes, [&](const consensus::NodeState& node) { return !is_eligible(state, node); });
+  Lsn min_start_lsn = Lsn::max();
+  for (const consensus::NodeState& node : nodes)
+    min_start_lsn = std::min(min_start_lsn, Lsn{node.status.log_start_lsn()});
+  const bool trims_payloads =
+      find_archive_status(state) != nullptr && storage.payload_storage == config::PayloadStorage::kLog;
+  // Otherwise: a rebuilt member's backup lacks payloads that the others retain. Members that have only
+  // trimmed at different times rank equally, because each change of the source copies the whole store.
+  const auto retains_payloads = [&](const consensus::NodeStatus& status) {
+    const Lsn retained_lsn{Lsn{status.commit_lsn()} - Lsn{storage.local_log_bytes}};
+    return !trims_payloads || Lsn{status.log_start_lsn()} <= std::max(min_start_lsn, retained_lsn);
+  };
   std::ranges::stable_sort(nodes, std::greater(), [&](const consensus::NodeState& node) {
     const consensus::NodeStatus& status = node.status;
     const bool is_current = status.has_primary() || (!status.has_catch_up() && !status.is_replay_paused() &&
                                                      !status.is_replay_stalled());
     return std::tuple(has_primary ? 0 : std::min(status.commit_lsn(), status.replayed_lsn()), is_current,
-                      status.log_health().backfill().missing_payload_bytes() == 0,
+                      status.log_health().backfill().missing_payload_bytes() == 0, retains_payloads(status),
                       status.log_health().damaged_segment_count() == 0, !status.has_primary(),
                       node.name == previous_name);
   });

@@ -17,9 +17,11 @@ Result<Lsn> find_confirmed_lsn(const ClusterState& state, const Result<>& confir
 
 // Returns the members whose committed state is on the current history, best first. Without a primary, that is
 // the one with the most. Otherwise it is a standby that keeps up, and `previous_name` if possible, because
-// only that has the same store files.
+// only that has the same store files. A member that lacks payloads which another one retains comes after that
+// one.
 std::vector<consensus::Member> rank_sources(const ClusterState& state,
                                             std::vector<consensus::NodeState> nodes, bool has_primary,
-                                            const std::string& previous_name);
+                                            const std::string& previous_name,
+                                            const config::StorageConfig& storage);
 
 }  // namespace sitelog::admin

@@ -31,11 +31,14 @@ Result<> check_segment_end(const replication::FileVerifier& verifier, const std:
 }
 
 // Whether `path` is a segment whose frames were already damaged when they were copied.
-bool is_listed_as_damaged(const std::filesystem::path& path) {
+Result<bool> is_listed_as_damaged(const std::filesystem::path& path) {
   const auto name = log::parse_segment_name(path.filename().native());
+  if (!name || !name->end_lsn) return false;
   const Result<LsnRanges> ranges = replication::list_damaged_frames(
       env::get_posix_file_system(), path.parent_path().parent_path() / "store");
-  return name && name->end_lsn && ranges && contains_range(*ranges, {name->start_lsn, *name->end_lsn});
+  if (ranges) return contains_range(*ranges, {name->start_lsn, *name->end_lsn});
+  if (ranges.error().code == ErrorCode::kNotFound) return false;
+  return tl::unexpected(ranges.error());
 }
 
 Result<> evict_cached_pages(const std::filesystem::path& path) {
@@ -47,22 +50,6 @@ Result<> evict_cached_pages(const std::filesystem::path& path) {
 }
 
 }  // namespace
-
-Result<> check_epoch_range(const EpochRange& range, const consensus::History& history) {
-  // History::get_epoch_at never decreases, so the first and the last byte decide.
-  for (const Lsn lsn : {range.start_lsn, Lsn{range.end_lsn.get_offset() - 1}}) {
-    if (history.get_epoch_at(lsn) == range.epoch) continue;
-    return make_error(ErrorCode::kCorruption,
-                      "the log at lsn={} is of another history: it has epoch {}, expected epoch {}", lsn,
-                      get_number(range.epoch), get_number(history.get_epoch_at(lsn)));
-  }
-  // A discarded history can have used the same epoch number.
-  const std::uint64_t claim_id = history.get_claim_id_at(range.start_lsn);
-  if (claim_id == 0 || range.claim_id == 0 || claim_id == range.claim_id) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "the log at lsn={} is of another history: it has claim_id={:016x}, expected {:016x}",
-                    range.start_lsn, range.claim_id, claim_id);
-}
 
 Result<> check_frame_epoch(const log::Frame& frame, const consensus::History& history) {
   return check_epoch_range({frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn(), frame.get_claim_id()},
@@ -108,8 +95,10 @@ FileInspection scan_file(const std::filesystem::path& path,
   if (target) get_or_throw(target->try_sync());
   inspection.checksum = checksum;
   if (inspection.status && verifier.is_segment()) inspection.status = check_segment_end(verifier, path);
-  if (!inspection.status && is_listed_as_damaged(path)) return {.checksum = checksum};
-  return inspection;
+  if (inspection.status) return inspection;
+  const Result<bool> is_listed = is_listed_as_damaged(path);
+  if (!is_listed) return {.status = tl::unexpected(is_listed.error())};
+  return *is_listed ? FileInspection{.checksum = checksum} : inspection;
 }
 
 Result<> verify_stored_content(const std::filesystem::path& path) {

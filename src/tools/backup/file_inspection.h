@@ -6,21 +6,14 @@
 #include <vector>
 
 #include "base/result.h"
-#include "consensus/record/history.h"
+#include "consensus/record/epoch_range.h"
 #include "log/frame.h"
 
 namespace sitelog::admin {
 
-// Consecutive frames of one epoch.
-struct EpochRange {
-  Epoch epoch{};
-  Lsn start_lsn;
-  Lsn end_lsn;
-  std::uint64_t claim_id = 0;  // 0 for frames of releases before 0.4.0.
-};
+using consensus::check_epoch_range;
+using consensus::EpochRange;
 
-// Returns an error unless `history` has the epoch and the claim id of `range` throughout `range`.
-Result<> check_epoch_range(const EpochRange& range, const consensus::History& history);
 Result<> check_frame_epoch(const log::Frame& frame, const consensus::History& history);
 
 struct FileInspection {

@@ -1,5 +1,8 @@
 #include "tools/backup/log_replay.h"
 
+#include "copy/checkpoint_set.h"
+#include "store/model/log_deletion.h"
+
 namespace sitelog::admin {
 namespace {
 
@@ -13,11 +16,19 @@ void apply_log(log::Log& log, store::Database& database, bool should_apply_all) 
   }
 }
 
-void trim_archived_log(log::Log& log, store::Storage& store) {
+void trim_archived_log(const ArchivedLogLister& list_archived_log, log::Log& log, store::Storage& store) {
   if (!store.get_applied_state().archive.hold_lsn) return;
   get_or_throw(store.flush());
   const store::StorageState state = store.get_durable_state();
-  const LsnRanges required_ranges = store::list_required_ranges(state);
+  store::CopyEvidence evidence;
+  if (list_archived_log) {
+    const LsnRanges segments = merge_ranges(replication::list_segments(log, state.position.lsn));
+    // After an error the log stays, and a later call checks it again.
+    if (Result<LsnRanges> archived_log = list_archived_log(intersect_ranges(segments, state.archive.ranges)))
+      evidence.archived_log = std::move(*archived_log);
+  }
+  // Otherwise: a restore from a backup deletes payloads that only a lost archive once held.
+  const LsnRanges required_ranges = store::list_undeletable_log(state, evidence);
   get_or_throw(log.trim(state.position.lsn, [&](Lsn start_lsn, Lsn end_lsn) {
     return overlaps_range(required_ranges, {start_lsn, end_lsn});
   }));
@@ -33,8 +44,8 @@ log::Frame cut_last_frame(const log::Frame& frame, Position target) {
   return result;
 }
 
-void replay_log(const FrameSource& read_frames, Position target, log::Log& log, store::Storage& store,
-                store::Database& database) {
+void replay_log(const FrameSource& read_frames, const ArchivedLogLister& list_archived_log, Position target,
+                log::Log& log, store::Storage& store, store::Database& database) {
   Lsn trimmed_lsn = log.get_end_lsn();
   while (log.get_end_lsn() < target.lsn) {
     for (const log::Frame& frame : read_frames(log.get_end_lsn()))
@@ -43,7 +54,7 @@ void replay_log(const FrameSource& read_frames, Position target, log::Log& log, 
                              log.get_end_lsn() - trimmed_lsn >= kSegmentsPerTrim * log.get_segment_bytes();
     apply_log(log, database, should_trim);
     if (!should_trim) continue;
-    trim_archived_log(log, store);
+    trim_archived_log(list_archived_log, log, store);
     trimmed_lsn = log.get_end_lsn();
   }
   get_or_throw(store.flush());

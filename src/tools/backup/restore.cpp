@@ -19,7 +19,7 @@ constexpr std::size_t kBatchBytes = 4 * kMiB;
 // The default is the newest backup, and never an older one in its place.
 Position choose_position(const BackupSet& set, const path& directory, const RestoreTarget& target) {
   for (const UnreadableBackup& backup : set.unreadable_backups)
-    spdlog::warn("cannot use {}: {}", backup.path.string(), backup.reason);
+    spdlog::warn("cannot use {}: {}", backup.path.string(), backup.error.message);
   if (set.backups.empty())
     throw std::runtime_error(fmt::format("--from: {} holds no complete backup", directory.string()));
   if (target.position) return *target.position;

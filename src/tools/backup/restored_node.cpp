@@ -1,5 +1,7 @@
 #include "tools/backup/restored_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/system.h"
@@ -8,7 +10,9 @@
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/feature_level.h"
 #include "consensus/record/record.h"
+#include "copy/checkpoint_set.h"
 #include "copy/copy_check.h"
+#include "copy/missing_log.h"
 #include "ledger/ledger_check.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/identity_file.h"
@@ -18,6 +22,7 @@
 #include "tools/backup/backup_set.h"
 #include "tools/backup/damaged_file_error.h"
 #include "tools/backup/damaged_log.h"
+#include "tools/backup/payload_report.h"
 #include "tools/backup/restored_configuration.h"
 
 namespace sitelog::admin {
@@ -28,6 +33,8 @@ using std::filesystem::path;
 // The old cluster, and any cluster restored from it earlier, used epochs that no backup knows. A random gap
 // keeps their positions from being valid in the new cluster.
 constexpr std::uint64_t kEpochGapRange = 2'000'000;
+// Bounds the report's memory. Its ranges of log name all lost payloads.
+constexpr std::size_t kMaxLostIdCount = 1'000'000;
 
 // Returns `log/` and `store/`, if they exist. They can be volumes.
 std::set<path> check_empty(const path& data_directory) {
@@ -81,31 +88,75 @@ consensus::ClusterRecord make_restored_record(const config::Config& config, cons
   return record;
 }
 
+// Invariant: each unexpired payload is verified in the restored directory, or lies in one of these ranges.
 struct RestoredState {
   store::StateDigest digest;
-  LsnRanges damaged_log;
-  std::vector<std::string> lost_payload_ids;  // The other payloads in `damaged_log` are intact.
+  LsnRanges damaged_log;       // Only some payloads in it are lost.
+  LsnRanges lost_log;          // Neither the source nor an object of the archive has it.
+  LsnRanges archive_only_log;  // Its objects exist, unless the source is a backup or `archive_error` is set.
+  std::string archive_error;
+  std::uint64_t lost_payload_count = 0;
+  std::vector<std::string> lost_payload_ids;
 };
 
-RestoredState verify_state(const store::Database& database, const LsnRanges& damaged_log) {
+void locate_absent_log(const RestoreSource& source, const store::StorageState& storage_state,
+                       const log::Log& log, RestoredState& state) {
+  state.lost_log = intersect_ranges(log.get_missing_ranges(), storage_state.log_payload_ranges);
+  state.archive_only_log = list_archive_only_log(storage_state, replication::list_segments(log, Lsn::max()));
+  if (!source.list_archived_log || state.archive_only_log.empty()) return;
+  spdlog::info("checking that the archive has the objects of {} of older log",
+               format_rounded_byte_count(count_bytes(state.archive_only_log)));
+  const Result<LsnRanges> archived_log = source.list_archived_log(state.archive_only_log);
+  if (!archived_log) {  // Hours of restoring must not be discarded for it.
+    state.archive_error = archived_log.error().message;
+    return;
+  }
+  state.lost_log = unite_ranges(state.lost_log, subtract_ranges(state.archive_only_log, *archived_log));
+  state.archive_only_log = *archived_log;
+}
+
+// Keeps in the ranges of `state` only those that hold a payload.
+void verify_state(const store::Database& database, Lsn expiry_lsn, RestoredState& state) {
   ledger::LedgerCheck ledger_check;
-  store::PayloadVerifier payloads(database, database.get_visible_lsn(), damaged_log);
-  RestoredState state{.damaged_log = damaged_log};
+  store::PayloadVerifier payloads(database, database.get_visible_lsn(),
+                                  unite_ranges(state.damaged_log, state.lost_log));
+  LsnRanges unused_lost_log = state.lost_log;
+  LsnRanges unused_archived_log = state.archive_only_log;
+  const auto mark_as_used = [](LsnRanges& unused_log, LsnRange byte) {
+    if (overlaps_range(unused_log, byte))
+      unused_log.erase(std::ranges::upper_bound(unused_log, byte.begin, {}, &LsnRange::end));
+  };
   state.digest = get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
     ledger_check.add_row(row);
     const store::PayloadReference& payload = row.version.payload;
-    payloads.add_reference(payload);
-    if (overlaps_range(damaged_log, {payload.address, payload.address + 1}) &&
-        !database.read_payload(payload))
+    if (payload.size == 0 || payload.address < expiry_lsn) return true;
+    const LsnRange byte{payload.address, payload.address + 1};
+    mark_as_used(unused_lost_log, byte);
+    mark_as_used(unused_archived_log, byte);
+    const bool is_missing = overlaps_range(state.lost_log, byte);
+    if (!is_missing) payloads.add_reference(payload);
+    const bool is_lost =
+        is_missing || (overlaps_range(state.damaged_log, byte) && !database.read_payload(payload));
+    if (is_lost && ++state.lost_payload_count <= kMaxLostIdCount)
       state.lost_payload_ids.push_back(make_printable(row.key.name));
     return true;
   }));
+  state.lost_log = subtract_ranges(state.lost_log, unused_lost_log);
+  state.archive_only_log = subtract_ranges(state.archive_only_log, unused_archived_log);
   if (const Result<> checked = ledger_check.check_invariants(); !checked)
     throw std::runtime_error("the restored ledger is inconsistent: " + checked.error().message);
   const Result<> verified =
       payloads.verify_payloads({}).and_then([&](std::uint64_t) { return payloads.verify_logged_payloads(); });
   if (!verified) throw std::runtime_error("the restored data is damaged: " + verified.error().message);
-  return state;
+}
+
+// The nodes treat that log as after a rebuild that no member can complete. Its ranges must end at frames.
+void record_missing_log(const LsnRanges& lost_payloads, const path& log_directory, log::Log& log) {
+  LsnRanges gaps = subtract_ranges({{Lsn{}, log.get_end_lsn()}}, replication::list_segments(log, Lsn::max()));
+  std::erase_if(gaps, [&](LsnRange gap) { return !overlaps_range(lost_payloads, gap); });
+  gaps = unite_ranges(gaps, log.get_missing_ranges());
+  get_or_throw(replication::save_missing_log(env::get_posix_file_system(), log_directory, gaps));
+  log.set_missing_ranges(gaps);
 }
 
 RestoredState restore_data(const config::StorageConfig& config, const RestoreSource& source,
@@ -124,14 +175,23 @@ RestoredState restore_data(const config::StorageConfig& config, const RestoreSou
       log::Log::open(env::get_posix_file_system(), data_directory / "log", options.log, base_lsn));
   if (log->get_open_report().has_lost_data() || log->get_end_lsn() != base_lsn)
     throw std::runtime_error(fmt::format("the backup's log does not end at its store's lsn={}", base_lsn));
+  get_or_throw(replication::open_missing_log(env::get_posix_file_system(), data_directory / "log", *log));
   if (const auto gaps = get_or_throw(node::find_missing_payloads(*store, *log)); !gaps.empty()) {
-    throw std::runtime_error(fmt::format("{} is incomplete: {}", base.value().path.string(),
-                                         replication::make_missing_payload_error(gaps.front()).message));
+    // A backup lists the log that it lacks, whereas a checkpoint omits the payloads that no member had.
+    if (!source.list_archived_log) {
+      throw std::runtime_error(fmt::format("{} is incomplete: {}", base.value().path.string(),
+                                           replication::make_missing_payload_error(gaps.front()).message));
+    }
+    record_missing_log(gaps, data_directory / "log", *log);
   }
 
   store::Database database(options.database, *store, *log);
-  replay_log(source.read_frames, source.position, *log, *store, database);
-  return verify_state(database, list_damaged_log(data_directory));
+  replay_log(source.read_frames, source.list_archived_log, source.position, *log, *store, database);
+  const store::StorageState storage_state = store->get_applied_state();
+  RestoredState state{.damaged_log = list_damaged_log(data_directory)};
+  locate_absent_log(source, storage_state, *log, state);
+  verify_state(database, storage_state.payload_expiry_lsn, state);
+  return state;
 }
 
 }  // namespace
@@ -168,6 +228,8 @@ Report create_restored_node(const config::Config& file_config, const RestoreTarg
        {"key_count", digest.row_count},
        {"cluster_id", cluster_id},
        {"payload_retention", config::list_settings(config).at(std::string(config::kPayloadRetentionKey))},
+       {"lost_payload_count", restored.lost_payload_count},
+       {"archive_error", make_optional_string(restored.archive_error)},
        {"lost_payload_ids", restored.lost_payload_ids},
        {"data_directory", data_directory}},
       fmt::format(
@@ -176,6 +238,11 @@ Report create_restored_node(const config::Config& file_config, const RestoreTarg
           "empty data directories, and run `sitelog store rebuild`.\n",
           format_position(position), data_directory.string(), digest.row_count, digest.hash, cluster_id)};
   add_damaged_log(restored.damaged_log, report);
+  add_archive_only_log(restored.archive_only_log, report);
+  if (!restored.archive_error.empty())
+    report.text +=
+        fmt::format("WARNING: it is unknown whether the archive has that log: {}\n", restored.archive_error);
+  add_lost_log(restored.lost_log, report);
   for (const std::string& id : restored.lost_payload_ids)
     report.text += fmt::format("WARNING: the payload of {} is lost.\n", id);
   return report;

@@ -34,6 +34,7 @@ struct RestoreSource {
   // Fills `store/` and `log/` with verified files, or returns nothing to start from an empty store.
   std::function<std::optional<RestoreBase>(const std::filesystem::path& data_directory)> copy_base;
   FrameSource read_frames;
+  ArchivedLogLister list_archived_log;  // Null for backups.
 };
 
 // Fills the node's empty data directory, as the first member of a new cluster with the members and rules of

@@ -19,6 +19,7 @@ struct ObjectArguments {
   std::string branch;
   bool is_dry_run = false;
   admin::TransferQuery query;
+  std::optional<std::int64_t> after_time_us;
 };
 
 CLI::App& add_object_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -72,15 +73,19 @@ void add_transfers_command(CLI::App& parent) {
   CLI::App& command = add_object_command(
       parent, "transfers", "List the archived transfers of a time range, or of one id", *arguments);
   admin::TransferQuery& query = arguments->query;
-  add_time_option(command, "--since", query.start_time_us, "The first time to include");
+  CLI::Option* since = add_time_option(command, "--since", query.start_time_us, "The first time to include");
+  add_time_option(command, "--after", arguments->after_time_us,
+                  "The last time to leave out, as for `restore --time`")
+      ->excludes(since);
   add_time_option(command, "--until", query.end_time_us, "The last time to include");
   command.add_option("--id", query.id, "Only this transfer; a time range shortens the search")
       ->type_name("ID");
   command.add_flag("--payloads", query.has_payloads, "Include each payload, in Base64");
   command.add_flag("--json", arguments->report.is_json, "Print each transfer as one line of JSON");
   command.callback([arguments] {
+    if (arguments->after_time_us) arguments->query.start_time_us = *arguments->after_time_us + 1;
     if (arguments->query.start_time_us > arguments->query.end_time_us.value_or(INT64_MAX))
-      throw CLI::ValidationError("--since", "it is later than --until");
+      throw CLI::ValidationError("--until", "it precedes the start of the range");
     print_transfers(*arguments);
   });
 }

@@ -87,7 +87,8 @@ class BackupContentTest : public testing::Test {
                                                  {.segment_bytes = kMiB}, Lsn{}));
     store::Database database({.tail_bytes = 8 * kMiB, .keep_payloads_in_log = keeps_payloads_in_log}, *store,
                              *log);
-    replay_log([&](Lsn) { return frames; }, {Epoch{1}, Lsn{empty_manifest.lsn()}}, *log, *store, database);
+    replay_log([&](Lsn) { return frames; }, nullptr, {Epoch{1}, Lsn{empty_manifest.lsn()}}, *log, *store,
+               database);
     get_or_throw(store->create_checkpoint(mirror_path / "store"));
   }
 
@@ -180,6 +181,15 @@ TEST_F(BackupContentTest, RecordedDamageIsFoundByRestoreAndByTheScrub) {
     EXPECT_EQ(damaged_files[0].get_path(), backup_file_path);
     EXPECT_FALSE(exists(damaged_path));
   }
+}
+
+TEST_F(BackupContentTest, FileThatCannotBeReadIsNotCalledDamaged) {
+  write_mirror();
+  const path file_path = find_first_file(get_or_throw(publish_mirror()).path / "log", ".log");
+  std::filesystem::remove(file_path);
+  EXPECT_EQ(scrub_directory().at(0).read_error, "");
+  std::filesystem::create_symlink(file_path, file_path);
+  EXPECT_NE(scrub_directory().at(0).read_error, "");
 }
 
 TEST_F(BackupContentTest, RestoreRefusesFramesOfAnotherEpoch) {

@@ -25,10 +25,13 @@ archive::VerificationOptions make_logged_options(const config::Config& config) {
   archive::VerificationOptions options{
       .branch = archive::get_last_branch_id(state),
       .head = archive::ChainPoint{head_lsn, archive::decode_chain(state.head().chain())},
-      .gaps = subtract_ranges({{Lsn{}, Lsn::max()}}, archive::list_object_ranges(state))};
+      .gaps = subtract_ranges({{Lsn{}, Lsn::max()}}, archive::list_object_ranges(state)),
+      .is_archiving = !state.is_stopped()};
+  // Otherwise: a location that is being filled passes without any log, although the nodes rely on it.
+  const std::uint64_t min_due_lsn = state.is_stopped() ? state.head().lsn() : state.archived_lsn();
   for (const config::ArchiveConfig& table : config.archives) {
     const archive::ArchiveEntry* entry = archive::find_entry(state, table.site);
-    options.due_lsns.emplace_back(entry == nullptr ? 0 : entry->end().lsn());
+    options.due_lsns.emplace_back(std::max(min_due_lsn, entry == nullptr ? 0 : entry->end().lsn()));
   }
   return options;
 }
@@ -50,16 +53,28 @@ Report verify_archive(const config::Config& config, const LocationArguments& arg
                  {"has_logged_hash", options.head.has_value()},
                  {"object_count", result.object_count},
                  {"byte_count", result.byte_count},
-                 {"problems", Json::array()}}};
+                 {"problems", Json::array()},
+                 {"restorable_ranges", Json::array()}}};
   for (const archive::ObjectProblem& problem : result.problems) {
     report.json["problems"].push_back({{"url", make_optional_string(problem.url)},
                                        {"object", problem.subject},
                                        {"description", problem.description},
-                                       {"is_repaired", problem.is_repaired}});
-    report.text +=
-        fmt::format("{}: {}{}{}: {}\n", problem.is_repaired ? "Repaired" : "DAMAGED", problem.subject,
-                    problem.url.empty() ? "" : " in ", problem.url, problem.description);
+                                       {"is_repaired", problem.is_repaired},
+                                       {"is_unreadable", problem.is_unreadable}});
+    const char* const verdict = problem.is_repaired     ? "Repaired"
+                                : problem.is_unreadable ? "UNREADABLE"
+                                                        : "DAMAGED";
+    report.text += fmt::format("{}: {}{}{}: {}\n", verdict, problem.subject,
+                               problem.url.empty() ? "" : " in ", problem.url, problem.description);
     report.is_success &= problem.is_repaired;
+  }
+  for (const auto& [url, cuts] : result.restorable_cuts) {
+    if (cuts.empty()) report.text += fmt::format("{} restores nothing.\n", url);
+    for (const LsnRange range : cuts) {
+      report.json["restorable_ranges"].push_back(
+          {{"url", url}, {"first_lsn", range.begin.get_offset()}, {"last_lsn", range.end.get_offset()}});
+      report.text += fmt::format("{} restores from LSN {} to LSN {}.\n", url, range.begin, range.end);
+    }
   }
   report.text += fmt::format(
       "Verified {} objects ({}) of branch {}, with the log from LSN {} to LSN {}.\n{}", result.object_count,

@@ -11,13 +11,7 @@ namespace sitelog::admin {
 namespace {
 
 constexpr std::size_t kListedObjectCount = 1000;
-
-Lsn find_end_lsn(const archive::Locations& locations, const archive::Branch& branch) {
-  Lsn end_lsn = branch.base_lsn;
-  for (const auto& store : locations)
-    end_lsn = std::max(end_lsn, get_or_throw(archive::find_last_log_object(*store, branch.id)));
-  return end_lsn;
-}
+constexpr std::size_t kHeaderThreadCount = 64;
 
 std::string describe_branches(const archive::Locations& locations,
                               const std::vector<archive::BranchId>& ids) {
@@ -26,7 +20,7 @@ std::string describe_branches(const archive::Locations& locations,
     TableRow& row = rows.emplace_back(TableRow{archive::format_branch_id(id), "unknown", "unknown"});
     const Result<archive::Branch> branch = archive::read_branch(locations, id);
     if (!branch) continue;
-    const Lsn last_lsn{find_end_lsn(locations, *branch) - Lsn{1}};
+    const Lsn last_lsn{get_or_throw(archive::find_log_end(locations, {*branch})) - Lsn{1}};
     if (const auto header = archive::ArchiveReader(locations, id).read_header(last_lsn))
       row[1] = format_log_time(header->last_time_us);
     row[2] = branch->parent ? fmt::format("replaced {} at LSN {}", archive::format_branch_id(*branch->parent),
@@ -55,7 +49,18 @@ ArchivedHistory::ArchivedHistory(const archive::Locations& locations, const arch
       lineage_(get_or_throw(reader_.load_lineage())),
       record_(get_or_throw(archive::read_newest_record(locations, branch))),
       history_(record_),
-      end_lsn_(find_end_lsn(locations, lineage_.front())) {}
+      end_lsn_(get_or_throw(archive::find_log_end(locations, lineage_))),
+      stored_log_(locations, {.thread_count = kHeaderThreadCount}) {}
+
+Result<LsnRanges> ArchivedHistory::list_stored_log(const LsnRanges& ranges) {
+  LsnRanges stored;
+  for (const LsnRange range : ranges) {
+    const Result<LsnRanges> parts = stored_log_.list_stored_log(lineage_, range);
+    SITELOG_RETURN_IF_ERROR(parts);
+    stored = unite_ranges(stored, *parts);
+  }
+  return stored;
+}
 
 std::vector<Lsn> ArchivedHistory::list_objects_after(Lsn lsn, std::size_t max_count) {
   for (const archive::BranchRange& range : archive::list_branch_ranges(lineage_, end_lsn_)) {
@@ -148,6 +153,19 @@ std::vector<log::Frame> ObjectStream::read_frames() {
   for (const log::Frame& frame : object->frames)
     get_or_throw(check_frame_epoch(frame, history_.get_history()));
   return std::move(object->frames);
+}
+
+std::vector<log::Frame> ObjectStream::read_contiguous_frames(Lsn lsn) {
+  std::vector<log::Frame> frames = read_frames();
+  if (!frames.empty() && frames.front().get_lsn() <= lsn) return frames;
+  throw std::runtime_error(describe_missing_log(history_, lsn));
+}
+
+std::string describe_missing_log(const ArchivedHistory& history, Lsn lsn) {
+  return fmt::format(
+      "no location has the log after position {0}. Add the other site's location with --archive, or pass "
+      "--position {0} and lose the later writes",
+      format_position(history.get_history().get_position(lsn)));
 }
 
 }  // namespace sitelog::admin

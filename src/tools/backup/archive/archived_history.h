@@ -5,6 +5,7 @@
 
 #include "archive/format/archive_reader.h"
 #include "archive/format/read_ahead.h"
+#include "archive/format/stored_log.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -28,6 +29,9 @@ class ArchivedHistory {
   // Returns the end LSNs of the next objects after `lsn` that any location has. None means the end.
   std::vector<Lsn> list_objects_after(Lsn lsn, std::size_t max_count);
 
+  // Returns the parts of `ranges` that the objects hold now. It reads each object's header, once.
+  Result<LsnRanges> list_stored_log(const LsnRanges& ranges);
+
   // The readable objects on each side of a time.
   struct Neighbors {
     std::optional<archive::LogObjectHeader> previous;  // The last one without a later frame.
@@ -43,7 +47,11 @@ class ArchivedHistory {
   consensus::ClusterRecord record_;
   consensus::History history_;
   Lsn end_lsn_;
+  archive::StoredLogScanner stored_log_;
 };
+
+// Returns the advice for a restore whose log ends at the restorable `lsn`, before its cut.
+std::string describe_missing_log(const ArchivedHistory& history, Lsn lsn);
 
 // Reads consecutive objects ahead of their use, and checks their chain and their frames' epochs.
 class ObjectStream {
@@ -54,6 +62,9 @@ class ObjectStream {
   // Returns the next object's frames that overlap the range, or nothing at its end. It skips log that no
   // location has, so compare their LSNs. Throws if no copy of an object is readable.
   std::vector<log::Frame> read_frames();
+  // The same, but throws unless they have `lsn`, which is the previous call's end and is below the stream's
+  // end.
+  std::vector<log::Frame> read_contiguous_frames(Lsn lsn);
 
  private:
   archive::ReadAhead<archive::LogObject>::Job make_next_job();

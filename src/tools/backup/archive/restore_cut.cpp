@@ -90,7 +90,7 @@ Position find_cut_at_time(ArchivedHistory& history, std::int64_t time_us) {
   return history.get_history().get_position(later_frame.get_lsn());
 }
 
-void check_cut(ArchivedHistory& history, Position position) {
+void check_cut_position(const ArchivedHistory& history, Position position) {
   if (position.lsn <= history.get_start_lsn() || position.lsn > history.get_end_lsn()) {
     throw std::runtime_error(
         fmt::format("position {} is not in the archive, whose log goes from LSN {} to position {}",
@@ -100,6 +100,9 @@ void check_cut(ArchivedHistory& history, Position position) {
   if (history.get_history().check_position(position) != consensus::History::Validity::kValid)
     throw std::runtime_error(
         fmt::format("position {} is not in the history of this branch", format_position(position)));
+}
+
+void check_cut_frame(ArchivedHistory& history, Position position) {
   cut_last_frame(get_or_throw(history.get_reader().read_frames(Lsn{position.lsn - Lsn{1}}, 1)).front(),
                  position);
 }

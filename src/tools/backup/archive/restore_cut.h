@@ -10,8 +10,10 @@ namespace sitelog::admin {
 // only that proves that no other one belongs before the cut.
 Position find_cut_at_time(ArchivedHistory& history, std::int64_t time_us);
 
+// Throws unless `position` is in the branch's history, between the archive's start and its end.
+void check_cut_position(const ArchivedHistory& history, Position position);
 // Throws unless the archive holds a transaction or a frame that ends at `position`.
-void check_cut(ArchivedHistory& history, Position position);
+void check_cut_frame(ArchivedHistory& history, Position position);
 
 // Returns the clients' last transactions before the cut and their first ones after it.
 Report describe_cut(ArchivedHistory& history, Position position);

@@ -65,8 +65,9 @@ struct ArchivedLog {
     manifest.set_name(format_manifest_name(name));
     manifest.set_epoch(1);
     manifest.set_lsn(lsn.get_offset());
-    if (branch.base_lsn != Lsn{} && !branch.parent)
-      *manifest.mutable_unarchived_ranges() = replication::encode_ranges({{Lsn{}, branch.base_lsn}});
+    const LsnRanges earlier_log =
+        branch.parent ? LsnRanges{} : subtract_ranges({{Lsn{}, branch.base_lsn}}, {});
+    *manifest.mutable_unarchived_ranges() = replication::encode_ranges(unite_ranges(earlier_log, gaps));
     *manifest.mutable_required_log() = replication::encode_ranges(required_log);
     CheckpointFile& file = *manifest.add_files();
     file.set_path("store/CURRENT");
@@ -88,6 +89,7 @@ struct ArchivedLog {
       std::make_shared<test_support::FaultyObjectStore>("second://")};
   Branch branch;
   Sha256 chain{};
+  LsnRanges gaps;  // For the next checkpoint.
   std::string bytes;
   log::FrameBuilder builder;
   std::mt19937 random{1};

@@ -106,6 +106,19 @@ TEST_F(RestorableRangesTest, FailedRequestIsNeverAMissingObject) {
   EXPECT_GT(failing_index, 6);
 }
 
+TEST_F(RestorableRangesTest, UnreadableCheckpointLeavesTheOtherLocations) {
+  const CheckpointName readable = log_.add_checkpoint(1, get_end(0));
+  const CheckpointName unreadable = log_.add_checkpoint(0, get_end(1));
+  store_.set_request_hook([&](const std::string& name) {
+    store_.set_fault(name == format_manifest_name(unreadable) ? Fault::kOutage : Fault::kNone);
+  });
+  RestorabilityScanner scanner(log_.get_locations(), log_.branch.id);
+  EXPECT_THAT(get_or_throw(scanner.find_restorable_ranges()).ranges,
+              ElementsAre(RestorableRange{readable, get_end(0), get_end(5)}));
+  scanner.ignore_checkpoint(readable);
+  EXPECT_FALSE(scanner.find_restorable_ranges());
+}
+
 TEST_F(RestorableRangesTest, LaterCallReadsNoHeaderAgainAndNoticesALoss) {
   log_.add_checkpoint(0, get_end(0));
   RestorabilityScanner scanner({log_.stores[0]}, log_.branch.id);

@@ -8,7 +8,9 @@ namespace sitelog::archive {
 namespace {
 
 using testing::ElementsAre;
+using testing::Field;
 using testing::IsEmpty;
+using testing::Not;
 
 // Three objects of a parent branch, a discarded one, and three of its child.
 class VerificationTest : public testing::Test {
@@ -121,7 +123,102 @@ TEST_F(VerificationTest, AcceptsALaggingLocationAndLogThatWasNeverArchived) {
   log_.stores[1]->remove_object(last.get_name());
   options_.head = {last.get_header().end_lsn, log_.chain};
   options_.due_lsns = {last.get_header().end_lsn, objects_.back().get_header().end_lsn};
+  EXPECT_THAT(list_problems(),
+              ElementsAre(fmt::format("damaged first://the log up to LSN {}", last.get_header().end_lsn)));
+  log_.add_record();
+  log_.add_checkpoint(0, last.get_header().end_lsn);
   EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(VerificationTest, IgnoresALaterReleasesRecordOfAnAncestor) {
+  consensus::ClusterRecord record;
+  record.set_cluster_id(7);
+  record.mutable_configuration()->set_feature_level(1000);
+  for (const auto& store : log_.stores)
+    get_or_throw(upload_record(*store, log_.branch.parent.value(), record));
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+// An archive that starts after LSN 0, with one checkpoint in each location.
+class CheckpointVerificationTest : public testing::Test {
+ protected:
+  CheckpointVerificationTest() {
+    log_.start_branch({.id = {7, Epoch{1}, 0}, .base_lsn = Lsn{1000}});
+    log_.add_record();
+    for (std::size_t index = 0; index < 2; ++index)
+      names_.push_back(log_.add_checkpoint(index, log_.add_object({100}).get_header().end_lsn));
+    log_.add_object({100});
+  }
+
+  VerificationReport verify_locations(const Locations& locations) {
+    return get_or_throw(verify_archive(locations, {.branch = log_.branch.id}));
+  }
+  static bool advises_deletion(const VerificationReport& report) {
+    return std::ranges::any_of(report.problems, [](const ObjectProblem& problem) {
+      return problem.description.find("delete") != std::string::npos;
+    });
+  }
+
+  ArchivedLog log_;
+  std::vector<CheckpointName> names_;
+};
+
+TEST_F(CheckpointVerificationTest, OutageIsNeverDamage) {
+  using Fault = test_support::FaultyObjectStore::Fault;
+  const auto expected_objects = log_.stores[0]->copy_objects();
+  std::atomic<int> request_count = 0;
+  int first_index = 0;
+  int failure_count = 0;
+  log_.stores[0]->set_request_hook([&](const std::string&) {
+    const int index = request_count++ - first_index;
+    log_.stores[0]->set_fault(index >= 0 && index < failure_count ? Fault::kOutage : Fault::kNone);
+  });
+  for (const Locations& locations : {log_.get_locations(), Locations{log_.stores[0]}}) {
+    for (const int count : {1, 2, 3, 1000}) {
+      failure_count = count;
+      for (first_index = 0; first_index < 60; ++first_index) {
+        request_count = 0;
+        const auto report = verify_archive(locations, {.branch = log_.branch.id});
+        if (!report) continue;
+        for (const ObjectProblem& problem : report->problems)
+          EXPECT_TRUE(problem.is_unreadable) << problem.subject << ": " << problem.description;
+        ASSERT_EQ(log_.stores[0]->copy_objects(), expected_objects);
+      }
+    }
+  }
+}
+
+TEST_F(CheckpointVerificationTest, LocationWithoutCheckpointFailsOrGetsACopy) {
+  EXPECT_THAT(verify_locations(log_.get_locations()).problems, IsEmpty());
+  log_.stores[1]->remove_object(format_manifest_name(names_[1]));
+  EXPECT_THAT(verify_locations({log_.stores[1]}).problems,
+              ElementsAre(Field(&ObjectProblem::is_repaired, false)));
+  EXPECT_THAT(verify_locations(log_.get_locations()).problems,
+              ElementsAre(Field(&ObjectProblem::is_repaired, true)));
+  const VerificationReport report = verify_locations({log_.stores[1]});
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.restorable_cuts.at("second://"), (LsnRanges{{names_[0].lsn, Lsn{log_.bytes.size()}}}));
+}
+
+TEST_F(CheckpointVerificationTest, AdvisesDeletingAManifestOnlyOnceAnotherReplacesIt) {
+  log_.stores[1]->flip_bit(ArchivedLog::format_only_chunk_name(names_[1]), 0);
+  const VerificationReport report = verify_locations({log_.stores[1]});
+  EXPECT_THAT(report.problems, Not(IsEmpty()));
+  EXPECT_FALSE(advises_deletion(report));
+  EXPECT_TRUE(advises_deletion(verify_locations(log_.get_locations())));
+  log_.stores[1]->remove_object(format_manifest_name(names_[1]));
+  EXPECT_THAT(verify_locations({log_.stores[1]}).problems, IsEmpty());
+}
+
+TEST_F(CheckpointVerificationTest, WithoutTheClusterAManifestStatesTheGaps) {
+  const Sha256 counted_chain = log_.chain;
+  const Lsn gap_lsn = log_.add_object({100}).get_header().start_lsn;  // It never counts.
+  log_.make_frames({500}, false);
+  log_.chain = counted_chain;
+  const LogObjectHeader next = log_.add_object({100}).get_header();
+  log_.gaps = {{gap_lsn, next.start_lsn}};
+  for (std::size_t index = 0; index < 2; ++index) log_.add_checkpoint(index, next.end_lsn);
+  EXPECT_THAT(verify_locations(log_.get_locations()).problems, IsEmpty());
 }
 
 }  // namespace

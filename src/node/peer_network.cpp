@@ -55,6 +55,12 @@ void PeerNetwork::send_copy_reply(const std::string& peer, std::uint64_t request
                                   Result<replication::CopyOffer> reply) {
   consensus::PeerMessage message;
   *message.mutable_copy_response() = replication::encode_reply(request_id, std::move(reply));
+  // A checkpoint's manifest grows with the number of the store's files.
+  if (const std::size_t byte_count = message.ByteSizeLong(); byte_count > net::kMaxMessageBytes) {
+    *message.mutable_copy_response() = replication::encode_reply(
+        request_id,
+        make_error("the reply has {} bytes, and the limit is {}", byte_count, net::kMaxMessageBytes));
+  }
   send_message(peer, message);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
+
 namespace sitelog::replication {
 namespace {
 
@@ -93,9 +95,13 @@ void ProgressTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
     standby.drain_rate.update(standby.backlog_bytes, now);
     standby.rebuild_stall_detector.update(standby.checkpoint_bytes, now - paused_duration_);
     standby.rebuild_rate.update(standby.checkpoint_bytes.value_or(0), now);
+    // The standby itself tells a stalled replay from one that waits for a commit to free its tail.
+    const bool awaits_commit = members_[index].ack_level == AckLevel::kReplayed && lsn > commit_lsn &&
+                               lsn < acked_lsns_[index].received_lsn && !standby.is_replay_blocked &&
+                               !is_mutated("exclude_standby_that_awaits_commit");
     if (!standby.ack_time || now - *standby.ack_time >= silence_limit || standby.is_refusing) {
       standby.state = kUnreachable;
-    } else if (standby.stall_detector.is_stalled() || standby.has_disk_fault) {
+    } else if ((standby.stall_detector.is_stalled() && !awaits_commit) || standby.has_disk_fault) {
       standby.state = kStalled;
     } else if (is_lagging(lsn)) {
       standby.state = kLagging;

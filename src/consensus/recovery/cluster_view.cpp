@@ -26,6 +26,22 @@ std::string find_log_conflict(const RecoveryContext& context) {
   return "";
 }
 
+// Returns the running members whose reports are missing only because they have not adopted the record yet.
+NameList find_joining_nodes(const RecoveryContext& context) {
+  const NodeReports reports = predict_fence_reports(context);
+  NameList names;
+  for (const Member& member : context.record.configuration().members()) {
+    const NodeStatus* status = context.peers.find_node(member.name());
+    if (status == nullptr || reports.contains(member.name()) || status->is_disk_stalled() ||
+        (status->cluster_id() != 0 && status->cluster_id() != context.record.cluster_id()))
+      continue;
+    if (!NodeCondition(*status).find_fault(
+            {NodeFault::kSiteConflict, NodeFault::kLogConflict, NodeFault::kDiskFault}))
+      *names.Add() = member.name();
+  }
+  return names;
+}
+
 // Returns why this monitor's own view is no ground for a command that gives up data.
 std::string find_view_limit(const RecoveryContext& context) {
   const PeerTable& peers = context.peers;
@@ -83,6 +99,10 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   } else if (const std::string limit = find_view_limit(context); !limit.empty()) {
     view.mutable_reason()->append("; " + limit);
     view.set_next_command("sitelog doctor");
+  } else if (const NameList joining_nodes = find_joining_nodes(context); !joining_nodes.empty()) {
+    // Otherwise: right after a restore, the advice is a forced promotion, and the cluster then recovers.
+    view.mutable_reason()->append(fmt::format("; still joining: {}", fmt::join(joining_nodes, ", ")));
+    view.set_next_command("sitelog status --watch");
   } else if (decision && rule::find_writable_primaries(context.membership.get_rule(), running_nodes) == 0) {
     // The running nodes have every confirmed write, and under a weaker rule they are a commit set for the
     // rest.

@@ -101,7 +101,13 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
 
 void Monitor::handle_node_status(const std::string& name, const NodeStatus& status) {
   etcd_.observe_node(name, status);
-  if (etcd_.get_record() == nullptr) return;
+  if (etcd_.get_record() == nullptr) {
+    // Otherwise: the first record arrives between two statuses of a restarted node with every confirmed
+    // write, and its site counts as lost at once.
+    if (!status.has_lost_all_data() && !is_mutated("weaken_at_first_record"))
+      peers_.record_data_contact(name, peers_.get_time());
+    return;
+  }
   const ClusterRecord& record = *etcd_.get_record();
   commit_evidence_.observe_node(record, status);
   // A restarted node that holds every confirmed write keeps its site, even while it copies the adopted log.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 #include "config/config.h"
 #include "consensus/replica/replica_host.h"
@@ -20,9 +21,14 @@ class StorageStallDetector {
   void update(const ReplicaStorage& storage, TimePoint now) {
     now -= paused_duration_;
     flush_.update(storage.get_flushed_lsn(), storage.get_end_lsn(), now);
-    replay_.update(storage.get_replayed_lsn(), storage.get_end_lsn(), now);
     const Lsn final_lsn = std::min(storage.get_commit_lsn(), storage.get_flushed_lsn());
-    apply_.update(storage.get_applied_lsn(), storage.is_tail_full() ? final_lsn : Lsn{}, now);
+    const bool is_tail_full = storage.is_tail_full();
+    // Only a commit frees a tail that is full of uncommitted rows. Otherwise: this node counts for no commit
+    // while it reports that wait as a stall, so the wait never ends.
+    const bool awaits_commit = is_tail_full && storage.get_applied_lsn() >= storage.get_commit_lsn() &&
+                               !is_mutated("stall_while_awaiting_commit");
+    replay_.update(storage.get_replayed_lsn(), awaits_commit ? Lsn{} : storage.get_end_lsn(), now);
+    apply_.update(storage.get_applied_lsn(), is_tail_full ? final_lsn : Lsn{}, now);
   }
   // `pending_call` identifies the unfinished call of the disk probe. A flush of the log overrides the probe.
   void update_probe(std::optional<std::uint64_t> pending_call, Lsn flushed_lsn, TimePoint now) {

@@ -44,9 +44,13 @@ class RecordingHost : public MonitorHost {
 
 class MonitorTest : public testing::Test {
  protected:
-  void start_monitor() {
+  void start_monitor_without_record() {
     monitor_.emplace(config_, "monitor1", host_, now_);
     get_monitor().handle_lease(now_, /*is_holder=*/true);
+  }
+
+  void start_monitor() {
+    start_monitor_without_record();
     answer_etcd_calls();
   }
 
@@ -186,6 +190,46 @@ TEST_F(MonitorTest, FencesTwiceAfterEveryNodeHasRebooted) {
             "epoch=3 sequence=1 commit_lsn=100 primary=main1 voters=main2,main3,main4,dr1,dr2 "
             "successors=main2,main3,main4,dr1,dr2 eligible=main1,main2,main3,main4,dr1,dr2");
   EXPECT_TRUE(lists_token(record_.view(), "dr2", get_test_id("dr2") + 1));
+}
+
+// Catches: weaken_at_first_record
+TEST_F(MonitorTest, RestartedSiteWithEveryWriteIsNotLostWhenTheFirstRecordArrives) {
+  record_.mutable_configuration()->set_site_loss_rule("ANY 1 OF standbys");
+  start_monitor_without_record();
+  const TimePoint end_time = now_ + 2 * config_.timeouts.site_loss_timeout;
+  for (; now_ < end_time; now_ += kTickInterval) {
+    get_monitor().handle_tick(now_);
+    for (const config::NodeConfig& node : config_.nodes) {
+      NodeStatus status = node.name == "main1" ? make_primary_status() : make_test_status(record_, node.name);
+      set_log_end(100, status);
+      if (status.has_primary()) status.mutable_primary()->set_write_refusal("the rule cannot be met");
+      if (node.site == "dr") {
+        status.set_is_behind_since_start(true);
+        status.set_disk_fault("its disk is full");
+      }
+      get_monitor().handle_message(now_, node.name, make_message(status));
+    }
+  }
+  answer_etcd_calls();
+  run_for(2 * kTickInterval);
+  EXPECT_EQ(record_.fence_epoch(), kTestEpoch);
+}
+
+TEST_F(MonitorTest, ForcedPromotionIsNotAdvisedWhileRunningNodesAreJoining) {
+  start_monitor();
+  get_monitor().handle_peer_state(now_, "main1", PeerState::kRefused);
+  run_for(config_.timeouts.site_loss_timeout);
+  send_status("dr1", make_test_status(record_, "dr1", 100));
+  ASSERT_EQ(get_monitor().get_view().last_resort(), LAST_RESORT_FORCE_PROMOTION);
+
+  NodeStatus status;
+  send_status("dr2", status);
+  EXPECT_EQ(get_monitor().get_view().last_resort(), LAST_RESORT_NONE);
+  EXPECT_THAT(get_monitor().get_view().reason(), HasSubstr("still joining: dr2"));
+
+  status.set_disk_fault("its disk is full");
+  send_status("dr2", status);
+  EXPECT_EQ(get_monitor().get_view().last_resort(), LAST_RESORT_FORCE_PROMOTION);
 }
 
 TEST_F(MonitorTest, AttestationEndsTheWaitAndALostSiteIsNotEligible) {

@@ -94,7 +94,13 @@ Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
   const CheckpointHeader header{generation.get_end_state(), generation.get_log_bytes() == 0
                                                                 ? get_stored_header().checkpoint_id
                                                                 : make_random_id()};
-  return should_ingest(generation) ? ingest_rows(generation, header, pace) : flush_rows(generation, header);
+  if (!should_ingest(generation)) return flush_rows(generation, header);
+  // An ingestion writes no blob file. The placeholder comes first, because a failure repeats this call.
+  if (needs_blob_placeholder(generation)) {
+    const std::lock_guard lock(commit_mutex_);
+    SITELOG_RETURN_IF_ERROR(flush_blob_placeholder());
+  }
+  return ingest_rows(generation, header, pace);
 }
 
 void CheckpointWriter::prepare_checkpoint(const Generation& generation) {
@@ -200,13 +206,7 @@ CheckpointWriter::FlushRows CheckpointWriter::take_flush_rows(const Generation& 
 
 Result<> CheckpointWriter::flush_rows(const Generation& generation, const CheckpointHeader& header) {
   FlushRows rows = take_flush_rows(generation);
-  const StorageState& state = header.state;
-  std::uint64_t blob_bytes = 0;
-  database_.GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
-                           &blob_bytes);
-  if (state.payload_expiry_lsn > generation.get_begin_state().payload_expiry_lsn &&
-      blob_bytes > kMaxUnreclaimedBlobBytes)
-    add_blob_placeholder(rows.batch, state);
+  if (needs_blob_placeholder(generation)) add_blob_placeholder(rows.batch, header.state);
   return commit_checkpoint(header, rows.id_hashes,
                            [&] { return flush_batch(std::move(rows.batch), header); });
 }
@@ -242,6 +242,14 @@ Result<> CheckpointWriter::commit_checkpoint(const CheckpointHeader& header,
   return {};
 }
 
+bool CheckpointWriter::needs_blob_placeholder(const Generation& generation) const {
+  std::uint64_t blob_bytes = 0;
+  database_.GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
+                           &blob_bytes);
+  return generation.get_end_state().payload_expiry_lsn > generation.get_begin_state().payload_expiry_lsn &&
+         blob_bytes > kMaxUnreclaimedBlobBytes;
+}
+
 // RocksDB 7.8 deletes a blob file only once a newer one is in use, so the last payloads would never be
 // deleted. The key is longer than any payload's, and expires like one. It precedes the payloads that are not
 // copied yet, so that files do not overlap.
@@ -255,7 +263,10 @@ void CheckpointWriter::add_blob_placeholder(rocksdb::WriteBatch& batch, const St
 Result<> CheckpointWriter::drop_unreferenced_blob_files() {
   rocksdb::ColumnFamilyMetaData family;
   database_.GetColumnFamilyMetaData(families_[kPayloadFamilyIndex], &family);
-  if (!has_unreferenced_blob_files(family)) return {};
+  return has_unreferenced_blob_files(family) ? flush_blob_placeholder() : Result<>{};
+}
+
+Result<> CheckpointWriter::flush_blob_placeholder() {
   rocksdb::WriteBatch batch;
   add_blob_placeholder(batch, get_stored_header().state);
   return flush_batch(std::move(batch), get_stored_header());

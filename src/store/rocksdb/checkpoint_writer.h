@@ -93,6 +93,8 @@ class CheckpointWriter {
   Result<> flush_batch(rocksdb::WriteBatch batch, const CheckpointHeader& header);
   Result<> commit_checkpoint(const CheckpointHeader& header, std::span<const std::uint64_t> id_hashes,
                              const CommitFunction& commit);
+  bool needs_blob_placeholder(const Generation& generation) const;
+  Result<> flush_blob_placeholder();
   void add_blob_placeholder(rocksdb::WriteBatch& batch, const StorageState& state) const;
   CheckpointHeader get_stored_header() const;
 

@@ -4,6 +4,7 @@
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/encoding.h"
@@ -159,6 +160,19 @@ Result<> verify_store_file(const std::filesystem::path& path, const std::filesys
   return convert_status(
       extension == ".sst" ? verify_table_file(file_system, path) : verify_blob_file(*file_system, path),
       "verification");
+}
+
+bool may_have_payload_files(env::FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto names = file_system.list_directory(directory);
+  if (!names) return names.error().code != ErrorCode::kNotFound;
+  const std::string value_header = make_blob_header(kKeyValueFamilyId, kValueBlobCompression);
+  return std::ranges::any_of(*names, [&](const std::string& name) {
+    if (!name.ends_with(".blob")) return false;
+    const auto header = file_system.open_file(directory / name, env::OpenMode::kRead, env::Caching::kBuffered)
+                            .and_then([&](const auto& file) { return file->read(0, value_header.size()); });
+    // A crash can leave an empty file.
+    return !header || (!header->empty() && header->get_view() != value_header);
+  });
 }
 
 }  // namespace sitelog::store

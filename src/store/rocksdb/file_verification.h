@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "env/file_system.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::store {
@@ -18,5 +19,9 @@ struct ScrubHooks {
 // the page cache. A file that shrinks meanwhile fails with ErrorCode::kCorruption.
 Result<> verify_store_file(const std::filesystem::path& path, const std::filesystem::path& extension,
                            const ScrubHooks* hooks = nullptr);
+
+// For a store that does not open. Returns false only if each blob file in `directory` provably holds values
+// of keys instead of payloads.
+bool may_have_payload_files(env::FileSystem& file_system, const std::filesystem::path& directory);
 
 }  // namespace sitelog::store

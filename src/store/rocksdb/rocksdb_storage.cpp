@@ -275,7 +275,10 @@ class RocksDbStorage final : public Storage {
     spdlog::warn("stopping writes to the store until its merges catch up: excess_run_count={}",
                  excess_run_count_.load());
     update_pacer({});
+    const TimePoint start_time = get_time();
     while (update_excess_run_count() >= kWriteStopRunCount) {
+      if (options_.merge_wait_timeout && get_time() - start_time >= *options_.merge_wait_timeout)
+        return make_error("the store's merges have not caught up yet; they may need more disk space");
       if (failures_->has_write_failed())
         return make_error(ErrorCode::kIo, "a background job of RocksDB failed");
       std::this_thread::sleep_for(kWriteStopPollInterval);

@@ -42,6 +42,8 @@ struct RocksDbOptions {
   std::function<void()> on_write_failure;
   std::uint64_t min_free_bytes = 0;  // A compaction waits if it would leave less disk space.
   bool use_direct_reads = false;     // Bypasses the page cache.
+  // A write that has waited this long for merges fails, so that its thread can be stopped. Unset: no limit.
+  std::optional<Duration> merge_wait_timeout;
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);

@@ -87,6 +87,12 @@ Result<> check_before_opening(const RocksDbOptions& options) {
 
   const auto database = open_for_reading(options.directory, options.on_read_error);
   SITELOG_RETURN_IF_ERROR(database);
+  // RocksDB opens a blob file only for a read. Otherwise: a node that lacks one can become the primary. The
+  // store still opens, because it can be the last one.
+  if (const Result<> checked = check_live_files(**database, options.directory); !checked) {
+    if (checked.error().code != ErrorCode::kCorruption || !options.on_corruption) return checked;
+    options.on_corruption(checked.error().message);
+  }
   for (const auto& [number, file] : list_live_files(**database, options.directory)) paths.erase(file.path);
   if (paths.empty() || !options.check_deletion) return {};
   return read_state(**database, options.directory).and_then([&](const StorageState& state) {

@@ -22,13 +22,15 @@ constexpr unsigned kHangTimeoutSeconds = 120;
 // Each batch becomes one sorted run that overlaps all others.
 class RunWriter {
  public:
-  RunWriter(const std::filesystem::path& directory, KeySpace space)
+  RunWriter(const std::filesystem::path& directory, KeySpace space,
+            std::optional<Duration> merge_wait_timeout = {})
       : directory_(directory),
         space_(space),
         storage_(get_or_throw(open_rocksdb_storage({.directory = directory / "store",
                                                     .memory_bytes = 24 * kMiB,
                                                     .min_ingested_row_count = 1,
-                                                    .min_free_bytes = kReservedBytes}))) {
+                                                    .min_free_bytes = kReservedBytes,
+                                                    .merge_wait_timeout = merge_wait_timeout}))) {
     alarm(kHangTimeoutSeconds);
   }
 
@@ -84,6 +86,31 @@ TEST(DeferredMergeDeathTest, AccountWritesContinueAndTheFullMergeRunsWhenSpaceRe
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
     SITELOG_CHECK(writer.count_rows() == 20000, "row_count={}", writer.count_rows());
+  });
+}
+
+TEST(DeferredMergeDeathTest, WriteThatWaitsForAMergeWithoutSpaceTimesOutAndCanBeRepeated) {
+  test_support::run_on_private_disk([](const std::filesystem::path& directory) {
+    RunWriter writer(directory, KeySpace::kTransfer, std::chrono::milliseconds(50));
+    std::uint64_t row_count = 0;
+    const auto try_write = [&] {
+      try {
+        writer.write_run(row_count, 20);
+      } catch (const ErrorException& error) {
+        SITELOG_CHECK(std::string_view(error.what()).find("merges") != std::string_view::npos, "{}",
+                      error.what());
+        return false;
+      }
+      row_count += 20;
+      return true;
+    };
+    writer.limit_merge_space(0);
+    while (try_write()) {
+    }
+    writer.remove_filler();
+    while (!try_write()) {
+    }
+    SITELOG_CHECK(writer.count_rows() == row_count, "row_count={}", writer.count_rows());
   });
 }
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <random>
 
+#include "store/rocksdb/file_verification.h"
 #include "store/rocksdb/store_inspection.h"
 #include "store/rocksdb/store_verification.h"
 #include "support/temporary_directory.h"
@@ -100,6 +101,45 @@ TEST_F(LiveFilesTest, StoreWhosePayloadsHaveAllExpiredIsIntactAndSoAreItsCopies)
     EXPECT_EQ(get_or_throw(storage_->create_checkpoint(copy_path)), state_);
     EXPECT_EQ(get_or_throw(inspect_store(copy_path)), state_);
   }
+}
+
+TEST_F(LiveFilesTest, ExpiredBlobFileIsDeletedWhileEveryCheckpointIsIngested) {
+  const std::string bytes(100 * kKiB, 'p');
+  const StoredPayload payload{Lsn{1}, bytes};
+  write_and_flush({}, {&payload, 1});
+  const path blob_path = find_live_file(".blob");
+  // The deletion follows a background move out of level 0.
+  for (int count = 0; count < 1000 && std::filesystem::exists(blob_path); ++count) {
+    std::vector<std::string> ids;
+    for (int index = 0; index < 100; ++index) ids.push_back(fmt::format("{:04}{:04}", count, index));
+    std::vector<Row> rows;
+    for (const std::string& id : ids) rows.push_back({{KeySpace::kTransfer, id}, {"value"}});
+    state_.payload_expiry_lsn = state_.position.lsn;
+    write_and_flush(rows);
+  }
+  EXPECT_FALSE(std::filesystem::exists(blob_path));
+}
+
+TEST_F(LiveFilesTest, DeletedBlobFileIsReportedByTheOpen) {
+  const std::string value(100 * kKiB, 'v');
+  const Row row{make_key("key"), {value}};
+  write_and_flush({&row, 1});
+  EXPECT_FALSE(may_have_payload_files(env::get_posix_file_system(), path_));
+  const StoredPayload payload{Lsn{1}, "payload"};
+  write_and_flush({}, {&payload, 1});
+  EXPECT_TRUE(may_have_payload_files(env::get_posix_file_system(), path_));
+
+  const path blob_path = find_live_file(".blob");
+  storage_.reset();
+  std::filesystem::remove(blob_path);
+  std::string description;
+  storage_ = get_or_throw(open_rocksdb_storage(
+      {.directory = path_, .memory_bytes = 24 * kMiB, .on_corruption = [&](const std::string& text) {
+         description = text;
+       }}));
+  EXPECT_NE(description.find(blob_path.filename()), std::string::npos) << description;
+  EXPECT_EQ(storage_->read_payload(payload.address), "payload");
+  storage_.reset();
 }
 
 TEST_F(LiveFilesTest, PayloadsAreDeletedOnlyOnceTheirExpiryIsDurable) {

@@ -168,6 +168,9 @@ class Log {
   // Blocks. Removes each segment that ends at or below `below_lsn`, unless `should_keep` returns true for
   // it. Never removes the last flushed frame. Does nothing while the log is pinned.
   Result<> trim(Lsn below_lsn, const KeepPredicate& should_keep = {});
+  // Blocks. Durably ends the segment that holds the frame boundary `lsn` there, so that its rest counts as
+  // trimmed. Does nothing while the log is pinned, at the start of a segment, or in the last one.
+  Result<> trim_segment_end(Lsn lsn);
   // Waits for a trim in progress. While the pin exists, paths from list_segments stay valid.
   [[nodiscard]] Pin pin_segments();
   // Returns the segments that a copy of the flushed log needs, kept ones included, in LSN order. The last one

@@ -153,6 +153,8 @@ Result<> Log::trim(Lsn below_lsn, const KeepPredicate& should_keep) {
   return {};
 }
 
+Result<> Log::trim_segment_end(Lsn lsn) { return state_->segments.shorten_segment(lsn); }
+
 Log::Pin Log::pin_segments() { return state_->segments.pin_segments(); }
 
 std::vector<SegmentInfo> Log::list_segments() const {

@@ -24,7 +24,8 @@ Result<bool> is_unwritten(const LogDirectory& directory, const path& spare_path)
   if (*written_bytes == 0) return true;
   if ((*file)->get_size() != *written_bytes) return false;
   for (std::uint64_t offset = 0; offset < *written_bytes; offset += kReadBytes) {
-    if ((*file)->read(offset, kReadBytes).map(is_zero) != true) return false;
+    // An unreadable block may hold frames.
+    if (const auto bytes = (*file)->read(offset, kReadBytes); !bytes || !is_zero(*bytes)) return false;
   }
   return true;
 }

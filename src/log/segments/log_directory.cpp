@@ -79,7 +79,11 @@ Result<> LogDirectory::save_bound(const SavedBound& bound) const {
   return write_value_file(file_system_, path_ / kMaxEndName, bound);
 }
 
-bool LogDirectory::is_marked_as_copy() const { return file_system_.has_file(path_ / kCopyMarkName) == true; }
+// The mark vouches for the end of the log, so an error must not count as one.
+bool LogDirectory::is_marked_as_copy() const {
+  const Result<bool> exists = file_system_.has_file(path_ / kCopyMarkName);
+  return exists && *exists;
+}
 
 Result<> LogDirectory::mark_as_copy() const {
   SITELOG_RETURN_IF_ERROR(
@@ -88,7 +92,8 @@ Result<> LogDirectory::mark_as_copy() const {
 }
 
 bool LogDirectory::has_legacy_loss_record() const {
-  return file_system_.has_file(path_ / kLossRecordName) != false;
+  const Result<bool> exists = file_system_.has_file(path_ / kLossRecordName);
+  return !exists || *exists;
 }
 
 Result<std::vector<SideFile>> LogDirectory::list_side_files() const {

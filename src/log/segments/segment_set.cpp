@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/mutation.h"
 
 namespace sitelog::log {
 
@@ -141,6 +142,9 @@ Result<> SegmentSet::add_segment(const std::filesystem::path& path, Lsn start_ls
 
 Result<> SegmentSet::insert_segment(const std::filesystem::path& path, Lsn start_lsn) {
   const std::lock_guard removal_lock(removal_mutex_);
+  // Otherwise: a repair has written beyond the end in the name of a copied last segment. That end applies
+  // once the segment has a successor, and hides those frames.
+  if (!is_mutated("keep_end_of_last_segment")) SITELOG_RETURN_IF_ERROR(remove_end_from_last_name());
   const std::lock_guard name_lock(name_mutex_);
   std::unique_lock lock(mutex_);
   const auto entry = entries_.find(start_lsn);
@@ -198,8 +202,8 @@ Result<SegmentFile> SegmentSet::make_last_segment(Lsn lsn) {
   SITELOG_RETURN_IF_ERROR(file_system_.sync_directory_or_abort(directory_));
   while (get_last_name().start_lsn > lsn) SITELOG_RETURN_IF_ERROR(remove_file(get_last_name().start_lsn));
 
-  const SegmentName name{get_last_name().start_lsn};
-  if (get_last_name().end_lsn) SITELOG_RETURN_IF_ERROR(rename_segment(name));
+  SITELOG_RETURN_IF_ERROR(remove_end_from_last_name());
+  const SegmentName name = get_last_name();
   return file_system_.open_file(get_path(name), env::OpenMode::kReadWrite, env::Caching::kDirect)
       .map([&](const auto& file) {
         return SegmentFile{file, name.start_lsn, Lsn::max()};
@@ -219,11 +223,28 @@ Result<bool> SegmentSet::remove_segment(Lsn start_lsn) {
       predecessor_name = {std::prev(entry)->first, start_lsn};
     }
   }
+  // Otherwise: the predecessor's file is lost and no member has that log, so every later trim fails to rename
+  // it.
+  if (predecessor_name) SITELOG_RETURN_IF_ERROR(recreate_lost_file(predecessor_name->start_lsn));
   // The predecessor's end is durable in its name before the name that implied it disappears.
   SITELOG_RETURN_IF_ERROR(predecessor_name ? rename_segment(*predecessor_name)
                                            : file_system_.sync_directory_or_abort(directory_));
   SITELOG_RETURN_IF_ERROR(remove_file(start_lsn));
   return true;
+}
+
+Result<> SegmentSet::shorten_segment(Lsn end_lsn) {
+  const std::lock_guard removal_lock(removal_mutex_);
+  std::unique_lock lock(mutex_);
+  const auto entry = find_entry(end_lsn);
+  if (!pin_.expired() || !entry || (*entry)->first == end_lsn || std::next(*entry) == entries_.end())
+    return {};
+  const Lsn start_lsn = (*entry)->first;
+  lock.unlock();
+  Result<> renamed = rename_segment({start_lsn, end_lsn});
+  lock.lock();
+  update_start_lsn(std::prev(entries_.end()));  // Also if only the sync has failed.
+  return renamed;
 }
 
 std::shared_ptr<const void> SegmentSet::pin_segments() {
@@ -247,6 +268,20 @@ Result<SegmentSet::EntryMap::iterator> SegmentSet::find_entry(Lsn lsn) {
     return make_error("the log at lsn={} was trimmed; start_lsn={}", lsn, get_start_lsn());
   }
   return std::prev(next);
+}
+
+Result<> SegmentSet::remove_end_from_last_name() {
+  std::unique_lock lock(mutex_);
+  if (entries_.empty() || !entries_.rbegin()->second.named_end_lsn) return {};
+  const SegmentName name{entries_.rbegin()->first};
+  lock.unlock();
+  return rename_segment(name);
+}
+
+Result<> SegmentSet::recreate_lost_file(Lsn start_lsn) {
+  const Result<bool> exists = file_system_.has_file(find_path(start_lsn));
+  SITELOG_RETURN_IF_ERROR(exists);
+  return *exists ? Result<>{} : open_for_repair(start_lsn).map([](const SegmentFile&) {});
 }
 
 Result<> SegmentSet::rename_segment(const SegmentName& new_name) {

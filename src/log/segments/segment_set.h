@@ -63,6 +63,7 @@ class SegmentSet {
   Result<SegmentFile> make_last_segment(Lsn lsn);
   // Durably removes a segment that is not the last. Returns false, and does nothing, while pinned.
   Result<bool> remove_segment(Lsn start_lsn);
+  Result<> shorten_segment(Lsn end_lsn);  // See Log::trim_segment_end.
   std::shared_ptr<const void> pin_segments();
 
  private:
@@ -81,6 +82,8 @@ class SegmentSet {
   Result<EntryMap::iterator> find_entry(Lsn lsn);
 
   // These require removal_mutex_.
+  Result<> remove_end_from_last_name();
+  Result<> recreate_lost_file(Lsn start_lsn);  // As an empty file.
   Result<> rename_segment(const SegmentName& new_name);
   Result<> remove_file(Lsn start_lsn);
 

@@ -34,6 +34,23 @@ TEST_F(FaultyRangeTest, MissingSegmentIsFetched) {
   expect_whole_log();
 }
 
+// Catches: keep_end_of_last_segment
+TEST_F(FaultyRangeTest, RepairContinuesBeyondTheNamedEndOfACopiedLastSegment) {
+  log_.reset();
+  get_or_throw(file_system_.remove_file(get_path(64'000)));
+  zero_range(7500, 32 * kKiB - 7500, /*segment_offset=*/32'000);
+  get_or_throw(
+      file_system_.rename_file(get_path(32'000), "log/" + format_segment_name({Lsn{32'000}, Lsn{40'000}})));
+  get_or_throw(save_max_end_lsn(file_system_, "log", Lsn::max()));
+  reopen_log();
+  ASSERT_EQ(log_->get_max_end_lsn(), Lsn::max());
+  EXPECT_EQ(repair_faulty_range(), 31);
+  expect_log_range(0, appended_bytes_.size());
+  file_system_.lose_power();
+  reopen_log();
+  expect_log_range(0, appended_bytes_.size());
+}
+
 TEST_F(FaultyRangeTest, FramesAndBytesBeyondDamageAreReadable) {
   file_system_.flip_bit(get_path(), 5500);
   file_system_.make_block_unreadable(get_path(), 9000);

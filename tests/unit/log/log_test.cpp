@@ -174,6 +174,17 @@ TEST_F(LogTest, TrimKeepsSelectedSegmentsReadableAcrossRestart) {
   expect_log_range(128'000, 150'000);
 }
 
+TEST_F(LogTest, TrimContinuesAfterAKeptSegmentWhoseFileIsLost) {
+  write_frames(150, 1000);
+  get_or_throw(file_system_.remove_file(log_->find_segment(Lsn{32'000}).value().path));
+  get_or_throw(
+      log_->trim(Lsn{100'000}, [](Lsn start_lsn, Lsn /*end_lsn*/) { return start_lsn == Lsn{32'000}; }));
+  reopen_log(Lsn{100'000});
+  expect_log_range(96'000, 150'000);
+  EXPECT_EQ(log_->list_segments().front().end_lsn, Lsn{64'000});
+  EXPECT_FALSE(log_->verify_frames(Lsn{32'000}, 1));
+}
+
 TEST_F(LogTest, ListsTheEmptySegmentOfALogTruncatedAtItsStart) {
   write_frames(100, 1000);
   get_or_throw(log_->trim(Lsn{64'000}));

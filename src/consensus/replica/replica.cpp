@@ -496,9 +496,16 @@ void Replica::update_fetch_goal() {
     goal = {
         .sources = fetch_order_->sources(), .target_lsn = end_lsn, .pull_lsn = end_lsn, .max_lsn = end_lsn};
   }
-  const bool skips_old_log = goal && !may_fetch_log_from_start_ && local_state_.get_fields().has_loss() &&
-                             replication::should_start_from_checkpoint(storage_.get_end_lsn(),
-                                                                       goal->target_lsn, config_.replication);
+  // Until the primary has named this process, the target can be just the start of the epoch. Otherwise: an
+  // empty node fetches that short prefix, is no longer empty, and fetches the whole log instead of a
+  // checkpoint.
+  const bool is_target_unknown = goal && standby_ && !standby_->is_known_to_primary() &&
+                                 storage_.get_end_lsn() == Lsn{} && goal->target_lsn != Lsn{} &&
+                                 !is_mutated("fetch_before_first_heartbeat");
+  const bool skips_old_log =
+      goal && !may_fetch_log_from_start_ && local_state_.get_fields().has_loss() &&
+      (is_target_unknown || replication::should_start_from_checkpoint(storage_.get_end_lsn(),
+                                                                      goal->target_lsn, config_.replication));
   if (skips_old_log) goal->sources.set_is_deferred(true);
   log_fetcher_.set_goal(goal, now_);
   // Until the primary has assigned a source, every node of a site would begin a copy across the link.

@@ -9,6 +9,7 @@
 #include "base/timing.h"
 #include "copy/copy_check.h"
 #include "copy/damaged_frames.h"
+#include "store/model/log_deletion.h"
 
 namespace sitelog::replication {
 namespace {
@@ -27,7 +28,8 @@ std::filesystem::path get_file_name(const CheckpointFile& file) {
 
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state,
                         std::uint64_t min_bytes) {
-  const LsnRanges required_log = state != nullptr ? store::list_required_ranges(*state) : LsnRanges{};
+  // The receiver trims archived log on its own evidence.
+  const LsnRanges required_log = state != nullptr ? store::list_undeletable_log(*state, {}) : LsnRanges{};
   if (state != nullptr && state->archive.hold_lsn) min_bytes = 0;  // The archive serves LOG.READ.
   LsnRanges segments;
   for (const auto& [start_lsn, segment_end_lsn] : log.list_segment_ranges()) {
@@ -55,23 +57,32 @@ Result<store::StorageState> create_store_checkpoint(const CopyDisk& disk, const 
 
 CheckpointSet::CheckpointSet(CopyHost& host, const CopyDisk& disk, const CopyOrigin& origin)
     : host_(host), disk_(disk), origin_(origin), root_(origin.directory / "checkpoints") {
-  for (const std::string& name : disk.file_system.list_directory(root_).value_or(std::vector<std::string>{}))
-    load_checkpoint(root_ / name);
+  const auto names = disk.file_system.list_directory(root_);
+  if (!names) {
+    if (names.error().code != ErrorCode::kNotFound) spdlog::warn("{}", names.error().message);
+    return;
+  }
+  // The next start tries again. A caller that misses its checkpoint takes another.
+  for (const std::string& name : *names) {
+    if (const Result<> loaded = load_checkpoint(root_ / name); !loaded)
+      spdlog::warn("cannot load the checkpoint {}: {}", name, loaded.error().message);
+  }
 }
 
-void CheckpointSet::load_checkpoint(const std::filesystem::path& path) {
+Result<> CheckpointSet::load_checkpoint(const std::filesystem::path& path) {
   SavedCheckpoint saved;
   const auto content =
       env::read_checksummed_file(disk_.file_system, path / kManifestName, kManifestFormatVersion);
-  if (!saved.ParseFromString(content.value_or("").value_or("")) || !saved.has_manifest() ||
-      checkpoints_.contains(saved.caller())) {
-    std::ignore = disk_.file_system.remove_directory(path);
-    return;
-  }
+  if (!content && content.error().code == ErrorCode::kIo) return tl::unexpected(content.error());
+  if (!content || !*content || !saved.ParseFromString(**content) || !saved.has_manifest() ||
+      checkpoints_.contains(saved.caller()))
+    return disk_.file_system.remove_directory(path);
   const auto checkpoint =
       std::make_shared<Checkpoint>(Checkpoint{saved.manifest().checkpoint_id(), path, saved.manifest()});
   for (int index = 0; const CheckpointFile& file : saved.manifest().files()) {
-    if (disk_.file_system.has_file(path / get_file_name(file)) == true) {
+    const Result<bool> is_held = disk_.file_system.has_file(path / get_file_name(file));
+    SITELOG_RETURN_IF_ERROR(is_held);
+    if (*is_held) {
       checkpoint->held_files.insert(index);
     } else {
       checkpoint->released_bytes += file.byte_count();
@@ -79,6 +90,7 @@ void CheckpointSet::load_checkpoint(const std::filesystem::path& path) {
     ++index;
   }
   checkpoints_[saved.caller()] = checkpoint;
+  return {};
 }
 
 // The manifest is written last, so a directory without one is incomplete.
@@ -130,7 +142,7 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
   LsnRanges ranges = list_segments(origin_.log, state->position.lsn,
                                    request.is_for_backup() ? nullptr : &*state, origin_.min_log_bytes);
   if (!request.is_for_backup()) {
-    const LsnRanges required_log = store::list_required_ranges(*state);
+    const LsnRanges required_log = store::list_undeletable_log(*state, {});
     std::erase_if(ranges, [&](store::LsnRange segment) {
       return !unrepairable_lsns.empty() && segment.begin <= unrepairable_lsns.back() &&
              !overlaps_range(required_log, segment);
@@ -293,8 +305,9 @@ void CheckpointSet::handle_damage(const Object& object) {
 void CheckpointSet::remove_if_large(const std::string& caller, const CheckpointPointer& checkpoint) {
   const auto measure_exclusive_bytes = [this, path = checkpoint->path] {
     std::uint64_t byte_count = 0;
-    for (const std::string& name :
-         disk_.file_system.list_directory(path).value_or(std::vector<std::string>{})) {
+    const auto names = disk_.file_system.list_directory(path);
+    if (!names) return byte_count;  // The next check repeats it.
+    for (const std::string& name : *names) {
       const auto status = disk_.file_system.get_file_status(path / name);
       if (status && status->link_count == 1) byte_count += status->byte_count;
     }

@@ -28,7 +28,7 @@ struct CopyOrigin {
   std::function<store::StorageState()> get_durable_state;
 };
 
-// Returns the segments of `log` below `end_lsn`. With a `state`, only those that it requires or that
+// Returns the segments of `log` below `end_lsn`. With a `state`, only those that it makes undeletable or that
 // end within `min_bytes` of its position.
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state = nullptr,
                         std::uint64_t min_bytes = 0);
@@ -85,7 +85,7 @@ class CheckpointSet {
 
   // The followers of one relay have checkpoints with the same id. Returns one that holds the file, or null.
   CheckpointPointer find_checkpoint(const Object& object) const;
-  void load_checkpoint(const std::filesystem::path& path);
+  Result<> load_checkpoint(const std::filesystem::path& path);
   Result<CheckpointManifest> create_files(const std::string& caller, const OpenCheckpoint& request,
                                           std::uint64_t id, const std::filesystem::path& path,
                                           const FileVersions& omitted_files,

@@ -119,6 +119,8 @@ void Copier::run_directory_job() {
     missing_log_ = subtract_ranges(missing_log_, list_kept_log());
     // An older checkpoint might lack log that this node has acknowledged.
     needs_new_checkpoint_ |= !copy_->progress.has_manifest() || Lsn{manifest.lsn()} < options_.min_lsn;
+    // An earlier process may have had no payloads in its store.
+    needs_new_checkpoint_ |= !manifest.deferred_log().empty() && !options_.accepts_deferred_log;
     total_file_bytes_ = missing_file_bytes_ = 0;
     for (const CheckpointFile& file : manifest.files()) total_file_bytes_ += file.byte_count();
     file_order_.clear();
@@ -412,7 +414,7 @@ void Copier::finish_if_complete() {
   ++job_count_;
   client_.get_host().run_job(
       [this, copy = *copy_, end_lsn = *end_lsn_] {
-        return finish_copy(disk_, copy, end_lsn, options_.old_log);
+        return finish_copy(disk_, copy, end_lsn, options_.old_log, options_.old_store);
       },
       [this, end_lsn = *end_lsn_](const Result<>& finished) {
         --job_count_;

@@ -31,6 +31,7 @@ class Copier {
     // Once the store is complete and at most this much log is missing, the copy stops following new log.
     std::uint64_t final_log_bytes = 0;
     const log::Log* old_log = nullptr;  // The one that a rebuild replaces. It must outlive the copier.
+    const store::Storage* old_store = nullptr;  // The same for its store, if that is open.
     // Set instead of `old_log` to replace only the store. The copy then takes only the segments that this log
     // lacks below its start LSN. It must outlive the copier, and should not be trimmed meanwhile.
     const log::Log* kept_log = nullptr;

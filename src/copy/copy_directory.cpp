@@ -18,32 +18,35 @@ constexpr std::uint32_t kProgressFormatVersion = 1;
 
 // Durably removes the files of `directory`, in the order of their names, unless `should_keep` returns true.
 Result<> remove_files(env::FileSystem& file_system, const std::filesystem::path& directory,
-                      const std::function<bool(const std::string& name)>& should_keep) {
+                      const std::function<Result<bool>(const std::string& name)>& should_keep) {
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory));
   auto names = file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(names);
   std::ranges::sort(*names);
   for (const std::string& name : *names) {
-    if (!should_keep(name)) SITELOG_RETURN_IF_ERROR(file_system.remove_file(directory / name));
+    const Result<bool> is_kept = should_keep(name);
+    SITELOG_RETURN_IF_ERROR(is_kept);
+    if (!*is_kept) SITELOG_RETURN_IF_ERROR(file_system.remove_file(directory / name));
   }
   return file_system.sync_directory(directory);
 }
 
 Result<> load_segments(env::FileSystem& file_system, CopyDirectory& copy) {
-  return remove_files(file_system, copy.path / "log", [&](const std::string& text) {
+  return remove_files(file_system, copy.path / "log", [&](const std::string& text) -> Result<bool> {
     const auto name = log::parse_segment_name(text);
+    if (!name) return false;
     const auto status = file_system.get_file_status(copy.path / "log" / text);
-    if (!name || !status || status->byte_count == 0) return false;
+    SITELOG_RETURN_IF_ERROR(status);
     const store::LsnRange segment{name->start_lsn, name->start_lsn + status->byte_count};
+    if (status->byte_count == 0 || (name->end_lsn && name->end_lsn != segment.end)) return false;
     // A power loss can undo the removal of a segment whose range was then copied with other boundaries.
     if (!copy.segments.empty() && segment.begin < copy.segments.back().end) return false;
     // The mirror of an earlier release has names without an end.
-    const bool is_valid =
-        name->end_lsn
-            ? name->end_lsn == segment.end
-            : file_system.rename_file(copy.path / "log" / text, copy.get_segment_path(segment)).has_value();
-    if (is_valid) copy.segments.push_back(segment);
-    return is_valid;
+    if (!name->end_lsn)
+      SITELOG_RETURN_IF_ERROR(
+          file_system.rename_file(copy.path / "log" / text, copy.get_segment_path(segment)));
+    copy.segments.push_back(segment);
+    return true;
   });
 }
 
@@ -90,6 +93,7 @@ Result<CopyDirectory> load_copy(const CopyDisk& disk, const std::filesystem::pat
   for (int index = 0; index < copy.get_manifest().files_size(); ++index) {
     const CheckpointFile& file = copy.get_manifest().files(index);
     const auto status = file_system.get_file_status(path / file.path());
+    if (!status && status.error().code != ErrorCode::kNotFound) return tl::unexpected(status.error());
     if (!status || status->byte_count != file.byte_count())
       copy.missing_files[index] = std::min(file.byte_count(), find_resume_offset(disk, path / file.path()));
   }
@@ -127,14 +131,17 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
   return load_copy(disk, old_copy.path, progress.history_id(), progress.keeps_log());
 }
 
-Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn, const log::Log* old_log) {
+Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn, const log::Log* old_log,
+                     const store::Storage* old_store) {
   env::FileSystem& file_system = disk.file_system;
-  const auto unreadable_paths = import_damaged_frames(file_system, copy, old_log);
+  const auto unreadable_paths = import_damaged_frames(file_system, copy, old_log, old_store);
   SITELOG_RETURN_IF_ERROR(unreadable_paths);
   CopyDirectory listing{copy.path};
   SITELOG_RETURN_IF_ERROR(load_segments(file_system, listing));
   for (const std::filesystem::path& path : *unreadable_paths) {  // The read error may end.
-    if (file_system.has_file(path) == false) continue;
+    const Result<bool> exists = file_system.has_file(path);
+    SITELOG_RETURN_IF_ERROR(exists);
+    if (!*exists) continue;
     spdlog::error("keeping {} with the suffix .unreadable: no member has an intact copy of it",
                   path.native());
     SITELOG_RETURN_IF_ERROR(

@@ -35,8 +35,8 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
 // Makes `copy` a log and a store that open, with the log ending at `end_lsn`, and calls check_copy. If that
 // finds damage, removes the checkpoint, so that another one is copied. A copy that keeps the node's log has
 // no end.
-// `old_log` is as in import_damaged_frames.
+// `old_log` and `old_store` are as in import_damaged_frames.
 Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn,
-                     const log::Log* old_log = nullptr);
+                     const log::Log* old_log = nullptr, const store::Storage* old_store = nullptr);
 
 }  // namespace sitelog::replication

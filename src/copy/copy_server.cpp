@@ -23,6 +23,16 @@ LsnRanges select_overlapping_ranges(LsnRanges ranges, const LsnRanges& other_ran
   return ranges;
 }
 
+// The bytes that a deleted or shortened file lacks become zeros. Otherwise: the last holder has lost a
+// segment, and every backfill requests it for ever instead of reporting the damage.
+Result<SharedBytes> read_remaining_bytes(const Result<std::shared_ptr<env::File>>& file, std::uint64_t offset,
+                                         std::size_t byte_count) {
+  if (!file && file.error().code != ErrorCode::kNotFound) return tl::unexpected(file.error());
+  std::string bytes(file ? log::read_around_bad_blocks(**file, offset, byte_count).get_view() : "");
+  bytes.resize(byte_count);
+  return SharedBytes(std::move(bytes));
+}
+
 }  // namespace
 
 void CopyServer::handle_request(const std::string& caller, const CopyRequest& request,
@@ -197,12 +207,10 @@ void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uin
       object.kind == ObjectKind::kCommittedLog &&
       contains_range(state_.unrepairable_log, {Lsn{offset}, Lsn{offset + found->byte_count}});
   const auto read_extent = [this, extent = *found, is_unrepairable]() -> Result<SharedBytes> {
-    auto bytes = disk_.file_system.open_file(extent.path, env::OpenMode::kRead, env::Caching::kDirect)
-                     .and_then([&](const auto& file) -> Result<SharedBytes> {
-                       if (is_unrepairable)
-                         return log::read_around_bad_blocks(*file, extent.offset, extent.byte_count);
-                       return file->read(extent.offset, extent.byte_count);
-                     });
+    const auto file = disk_.file_system.open_file(extent.path, env::OpenMode::kRead, env::Caching::kDirect);
+    if (is_unrepairable) return read_remaining_bytes(file, extent.offset, extent.byte_count);
+    auto bytes =
+        file.and_then([&](const auto& opened) { return opened->read(extent.offset, extent.byte_count); });
     if (!bytes || bytes->size() == extent.byte_count) return bytes;
     return make_error("{} ends before offset {}", extent.path.native(), extent.offset + extent.byte_count);
   };

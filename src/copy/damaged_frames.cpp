@@ -1,5 +1,7 @@
 #include "copy/damaged_frames.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/encoding.h"
@@ -41,13 +43,6 @@ bool overlay_stored_bytes(const log::Log& log, const log::SegmentInfo& segment, 
   return is_readable;
 }
 
-std::string read_unverified_bytes(const log::Log& log, const log::SegmentInfo& segment, Lsn lsn,
-                                  std::size_t byte_count) {
-  std::string bytes(byte_count, '\0');
-  overlay_stored_bytes(log, segment, lsn, bytes);
-  return bytes;
-}
-
 // Overwrites `bytes` with what `old_log` holds at `lsn`. Adds the files that are not readable there.
 void overlay_old_log(const log::Log& old_log, Lsn lsn, std::string& bytes, std::set<path>& unreadable_paths) {
   for (auto segment = old_log.find_stored_segment_from(lsn);
@@ -59,21 +54,6 @@ void overlay_old_log(const log::Log& old_log, Lsn lsn, std::string& bytes, std::
                               std::span(bytes).subspan(start_lsn - lsn, byte_count)))
       unreadable_paths.insert(segment->path);
   }
-}
-
-// Returns the end of the frame at `frame_lsn`, or the next valid header if its own is invalid.
-Lsn find_frame_end(const log::Log& log, const log::SegmentInfo& segment, Lsn frame_lsn, Lsn end_lsn) {
-  for (Lsn lsn = frame_lsn; lsn < end_lsn; lsn = lsn + env::kBlockBytes) {
-    const std::string bytes = read_unverified_bytes(
-        log, segment, lsn, std::min<std::size_t>(end_lsn - lsn, env::kBlockBytes + log::kFramePrefixBytes));
-    for (std::size_t index = 0; index + log::kFramePrefixBytes <= bytes.size(); ++index) {
-      if (bytes[index] == '\0') continue;  // A missing segment has millions of these.
-      const auto extent = log::parse_frame_extent(std::string_view(bytes).substr(index));
-      if (!extent || extent->lsn != lsn + index) continue;
-      return extent->lsn == frame_lsn ? std::min(end_lsn, frame_lsn + extent->byte_count) : extent->lsn;
-    }
-  }
-  return end_lsn;
 }
 
 // Returns nullopt if the frames of `range` are intact or trimmed.
@@ -103,10 +83,50 @@ Result<> write_range(env::FileSystem& file_system, const path& file_path, store:
   return (*file)->try_sync();
 }
 
+// Writes the payloads that `store` has in `range` to their addresses in the file of that range. Otherwise: a
+// node with blob files replaces the last intact copy of a payload by its source's damaged one.
+Result<> overlay_stored_payloads(env::FileSystem& file_system, const store::Storage& store,
+                                 store::LsnRange range, const path& file_path) {
+  const auto file = file_system.open_file(file_path, env::OpenMode::kReadWrite, env::Caching::kBuffered);
+  SITELOG_RETURN_IF_ERROR(file);
+  Result<> written;
+  const Result<> scanned = store.scan_payloads(range.begin, [&](const store::StoredPayload& payload) {
+    if (payload.address + payload.bytes.size() > range.end) return false;
+    written = (*file)->write(payload.address - range.begin, payload.bytes);
+    return written.has_value();
+  });
+  SITELOG_RETURN_IF_ERROR(written);
+  // Damage and bad sectors are the reasons to replace a store, so they must not prevent that.
+  if (!scanned)
+    spdlog::error("the old store lacks payloads from lsn={}: {}", range.begin, scanned.error().message);
+  return (*file)->try_sync();
+}
+
 }  // namespace
 
 std::string format_damaged_file_name(store::LsnRange range) {
   return log::format_segment_name({range.begin, range.end}) + kDamagedExtension;
+}
+
+std::string read_unverified_bytes(const log::Log& log, const log::SegmentInfo& segment, Lsn lsn,
+                                  std::size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  overlay_stored_bytes(log, segment, lsn, bytes);
+  return bytes;
+}
+
+Lsn find_frame_end(const log::Log& log, const log::SegmentInfo& segment, Lsn frame_lsn, Lsn end_lsn) {
+  for (Lsn lsn = frame_lsn; lsn < end_lsn; lsn = lsn + env::kBlockBytes) {
+    const std::string bytes = read_unverified_bytes(
+        log, segment, lsn, std::min<std::size_t>(end_lsn - lsn, env::kBlockBytes + log::kFramePrefixBytes));
+    for (std::size_t index = 0; index + log::kFramePrefixBytes <= bytes.size(); ++index) {
+      if (bytes[index] == '\0') continue;  // A missing segment has millions of these.
+      const auto extent = log::parse_frame_extent(std::string_view(bytes).substr(index));
+      if (!extent || extent->lsn != lsn + index) continue;
+      return extent->lsn == frame_lsn ? std::min(end_lsn, frame_lsn + extent->byte_count) : extent->lsn;
+    }
+  }
+  return end_lsn;
 }
 
 LsnRanges find_damaged_frames(const log::Log& log, Lsn first_lsn, Lsn end_lsn) {
@@ -157,7 +177,7 @@ Result<LsnRanges> list_damaged_frames(env::FileSystem& file_system, const path& 
 
 // The bytes are copied, because `store/` and `log/` can be on different volumes.
 Result<std::set<path>> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy,
-                                             const log::Log* old_log) {
+                                             const log::Log* old_log, const store::Storage* old_store) {
   std::set<path> unreadable_paths;
   for (const store::LsnRange range : list_damaged_frames(copy.get_manifest())) {
     const auto file = file_system.open_file(copy.path / "store" / format_damaged_file_name(range),
@@ -177,10 +197,18 @@ Result<std::set<path>> import_damaged_frames(env::FileSystem& file_system, const
       const path segment_path = copy.get_segment_path(part);
       const path partial_path = segment_path.native() + kPartialExtension;
       SITELOG_RETURN_IF_ERROR(write_range(file_system, partial_path, part, read_part));
+      if (old_store != nullptr)
+        SITELOG_RETURN_IF_ERROR(overlay_stored_payloads(file_system, *old_store, part, partial_path));
       SITELOG_RETURN_IF_ERROR(file_system.rename_file(partial_path, segment_path));
     }
   }
   return unreadable_paths;
+}
+
+Result<> record_damaged_frames(env::FileSystem& file_system, LsnRange range, const path& store_directory) {
+  SITELOG_RETURN_IF_ERROR(file_system.open_file(store_directory / format_damaged_file_name(range),
+                                                env::OpenMode::kCreate, env::Caching::kBuffered));
+  return file_system.sync_directory(store_directory);
 }
 
 Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,

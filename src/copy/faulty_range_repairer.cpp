@@ -39,7 +39,8 @@ void FaultyRangeRepairer::handle_tick() {
   if (read_duration >= kReadTimeout) damaged_lsn_ = end_lsn;
   if (!fetcher_ &&
       (!log_->has_faulty_range() || damaged_lsn_ == end_lsn || read_duration >= kSlowReadDuration)) {
-    fetcher_.emplace(engine_, context_, end_lsn, Priority::kCommit, [this] { receive_frames(); });
+    fetcher_.emplace(host_, engine_, *log_, context_, end_lsn, Priority::kCommit,
+                     [this] { receive_frames(); });
     fetched_history_id_ = context_.history_id;
   }
   if (fetcher_) receive_frames();

@@ -1,12 +1,25 @@
 #include "copy/frame_fetcher.h"
 
+#include "base/encoding.h"
 #include "base/mutation.h"
+#include "copy/frame_combination.h"
 
 namespace sitelog::replication {
+namespace {
 
-FrameFetcher::FrameFetcher(Engine& engine, const RepairContext& context, Lsn lsn, Priority priority,
-                           std::function<void()> on_bytes)
-    : context_(context),
+void remove_prefix(std::deque<SharedBytes>& parts, std::size_t byte_count) {
+  for (; byte_count != 0 && parts.front().size() <= byte_count; parts.pop_front())
+    byte_count -= parts.front().size();
+  if (byte_count != 0) parts.front() = parts.front().make_slice(byte_count);
+}
+
+}  // namespace
+
+FrameFetcher::FrameFetcher(CopyHost& host, Engine& engine, const log::Log& log, const RepairContext& context,
+                           Lsn lsn, Priority priority, std::function<void()> on_bytes)
+    : host_(host),
+      log_(log),
+      context_(context),
       receiver_(engine, make_log_object(ObjectKind::kRawLog, context.history_id), lsn.get_offset(),
                 std::move(on_bytes)),
       assembler_(lsn) {
@@ -14,22 +27,59 @@ FrameFetcher::FrameFetcher(Engine& engine, const RepairContext& context, Lsn lsn
   receiver_.set_priority(priority);
 }
 
+void FrameFetcher::restart_at(Lsn lsn) {
+  assembler_ = FrameAssembler(lsn);
+  received_parts_.clear();
+  receiver_.report_damage(lsn.get_offset());
+}
+
+// Otherwise: every byte of a confirmed frame exists, but no copy is whole, and the frame counts as lost.
+void FrameFetcher::start_combination() {
+  if (combination_ || is_mutated("never_combine_frames")) return;
+  std::string bytes;
+  for (const SharedBytes& part : received_parts_) bytes += part.get_view();
+  if (!log::parse_frame_extent(bytes) || !combined_checksums_.insert(compute_checksum(bytes)).second) return;
+  combination_ = std::make_shared<Combination>();
+  host_.run_job([&log = log_, lsn = get_lsn(),
+                 bytes = std::move(bytes)] { return combine_frame_copies(log, lsn, bytes); },
+                [combination = combination_](std::optional<log::Frame> frame) {
+                  *combination = {.is_done = true, .frame = std::move(frame)};
+                });
+}
+
+std::optional<log::Frame> FrameFetcher::take_combined_frame() {
+  if (!combination_ || !combination_->is_done) return std::nullopt;
+  std::optional<log::Frame> frame = std::exchange(combination_, nullptr)->frame;
+  if (!frame || frame->get_lsn() != get_lsn() || !context_.is_on_history(*frame)) return std::nullopt;
+  restart_at(frame->get_end_lsn());
+  return frame;
+}
+
 std::vector<log::Frame> FrameFetcher::take_frames(Lsn target_lsn) {
-  for (SharedBytes bytes = receiver_.take_bytes(); !bytes.empty(); bytes = receiver_.take_bytes())
+  for (SharedBytes bytes = receiver_.take_bytes(); !bytes.empty(); bytes = receiver_.take_bytes()) {
     assembler_.append_bytes(bytes);
+    received_parts_.push_back(bytes);
+  }
   std::vector<log::Frame> frames;
+  if (std::optional<log::Frame> frame = take_combined_frame()) frames.push_back(std::move(*frame));
   while (get_lsn() < target_lsn) {
     const Lsn lsn = get_lsn();
     const Result<std::optional<log::Frame>> frame = assembler_.take_frame();
-    if (frame && !*frame) break;
+    if (frame && !*frame) {
+      // The rest of the frame is unreadable on every source.
+      if (receiver_.have_all_holders_failed()) start_combination();
+      break;
+    }
     // A source that has not truncated its log yet holds intact frames that a later epoch has voided.
     if (frame && (context_.is_on_history(**frame) || is_mutated("repair_with_void_frames"))) {
       frames.push_back(**frame);
+      remove_prefix(received_parts_, get_lsn() - lsn);
     } else {
-      assembler_ = FrameAssembler(lsn);
-      receiver_.report_damage(lsn.get_offset());
+      if (!frame) start_combination();
+      restart_at(lsn);
     }
   }
+  if (!frames.empty()) combined_checksums_.clear();
   if (get_lsn() < target_lsn) {
     const std::uint64_t end_offset = std::max(target_lsn, assembler_.get_required_lsn()).get_offset();
     receiver_.set_limits(end_offset, end_offset);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/encoding.h"
 #include "base/mutation.h"
 #include "base/timing.h"
 #include "copy/damage_markers.h"
@@ -172,13 +173,14 @@ void LogRepairer::start_repair() {
   const Lsn end_lsn = log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn;
   if (lsn >= end_lsn || next->second.truncation_count != log_.get_truncation_count())
     return handle_failure(next->first, "the log was trimmed or truncated");
-  fetch_ = Fetch{.start_lsn = next->first,
-                 .target_lsn = std::min(end_lsn, lsn + kReadBytes + env::kBlockBytes),
-                 .max_lsn = end_lsn,
-                 .truncation_count = log_.get_truncation_count(),
-                 .fetcher = std::make_unique<FrameFetcher>(engine_, context_, lsn, Priority::kBackground,
-                                                           [this] { receive_frames(); }),
-                 .deadline = host_.get_time() + kFetchTimeout};
+  fetch_ =
+      Fetch{.start_lsn = next->first,
+            .target_lsn = std::min(end_lsn, lsn + kReadBytes + env::kBlockBytes),
+            .max_lsn = end_lsn,
+            .truncation_count = log_.get_truncation_count(),
+            .fetcher = std::make_unique<FrameFetcher>(host_, engine_, log_, context_, lsn,
+                                                      Priority::kBackground, [this] { receive_frames(); }),
+            .deadline = host_.get_time() + kFetchTimeout};
   receive_frames();
 }
 
@@ -255,10 +257,24 @@ void LogRepairer::write_frames(const Fetch& fetch) {
       });
 }
 
+// Only the name of the segment before a trimmed gap records that gap. Once that segment is lost, its
+// predecessor extends across the gap. Otherwise: the repair asks for the trimmed log for ever.
+Result<> LogRepairer::restore_trimmed_gap(Lsn missing_lsn) {
+  const std::optional<log::SegmentInfo> segment = log_.find_segment(missing_lsn);
+  if (!segment || !was_trimmed_ || !was_trimmed_({missing_lsn, segment->end_lsn})) return {};
+  const Result<env::FileStatus> status = file_system_.get_file_status(segment->path);
+  SITELOG_RETURN_IF_ERROR(status);
+  // The file ends there, so no stored frame is given up.
+  if (status->byte_count > align_up(missing_lsn - segment->start_lsn, env::kBlockBytes)) return {};
+  return log_.trim_segment_end(missing_lsn);
+}
+
 // Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
 void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, std::optional<Lsn> missing_lsn) {
   const Damage damage = damages_.at(start_lsn);
-  const auto verify_again = [this, start_lsn, damage] {
+  const auto verify_again = [this, start_lsn, damage, missing_lsn] {
+    if (const Result<> restored = missing_lsn ? restore_trimmed_gap(*missing_lsn) : Result<>{}; !restored)
+      spdlog::debug("cannot check for trimmed log at lsn={}: {}", *missing_lsn, restored.error().message);
     const bool is_due =
         damage.failure_count % kFailuresPerVerification == 0 || !log_.find_segment(damage.lsn);
     std::optional<Damage> current = is_due ? find_damage(start_lsn) : damage;

@@ -41,6 +41,9 @@ class LogRepairer {
   // `lsn` is a frame boundary. Damage beyond it is repaired even behind an earlier frame that has no copy.
   void set_applied_lsn(Lsn lsn) { applied_lsn_ = lsn; }
 
+  // `was_trimmed` tells whether the node would have trimmed a range by now. It must be thread-safe.
+  void set_trim_check(std::function<bool(LsnRange)> was_trimmed) { was_trimmed_ = std::move(was_trimmed); }
+
   const DamageMap& get_damages() const { return damages_; }
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
   // repeatedly. Ascending.
@@ -58,6 +61,7 @@ class LogRepairer {
  private:
   // Blocks. Returns nullopt if the segment that holds `from_lsn` is intact from there, or has been trimmed.
   std::optional<Damage> find_damage(Lsn from_lsn) const;
+  Result<> restore_trimmed_gap(Lsn missing_lsn);  // Blocks.
   void save_markers();
   void start_next_step();
   void confirm_reports();
@@ -84,6 +88,7 @@ class LogRepairer {
   const RepairContext& context_;
   env::FileSystem& file_system_;
   const std::filesystem::path marker_directory_;
+  std::function<bool(LsnRange)> was_trimmed_;
   DamageMap damages_;
   // These hold start LSNs of segments.
   std::set<Lsn> reported_lsns_;   // Their verification is due.

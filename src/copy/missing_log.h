@@ -21,8 +21,6 @@ inline LsnRanges list_deferred_log(const CheckpointManifest& manifest) {
   return parse_ranges(manifest.deferred_log()).value_or(LsnRanges{});
 }
 
-// Durably adds to the complete `copy` the segments of `old_log` that overlap its deferred log. All of
-// `old_log` must be on the history of the copy's checkpoint.
-Result<> keep_old_segments(env::FileSystem& file_system, const CopyDirectory& copy, log::Log& old_log);
+Result<> remove_file_if_present(env::FileSystem& file_system, const std::filesystem::path& file_path);
 
 }  // namespace sitelog::replication

@@ -8,6 +8,7 @@
 #include "base/timing.h"
 #include "copy/missing_log.h"
 #include "log/segment_file.h"
+#include "store/model/log_deletion.h"
 
 namespace sitelog::replication {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kIdlePollInterval = 1s;  // While no member has any of the lo
 constexpr Duration kPollTimeout = 3s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kSaveInterval = 1s;
+// After a failed save, the file can list log that has arrived, which would hide the loss of that log.
+const LsnRanges kUnknownList{{Lsn{}, Lsn::max()}};
 
 LsnRanges parse_valid_ranges(const LogRangeList& list) { return parse_ranges(list).value_or(LsnRanges{}); }
 
@@ -71,7 +74,9 @@ void PayloadBackfill::update_missing_log() {
   missing_log_ = origin_.log.get_missing_ranges();
   const store::StorageState state = origin_.get_applied_state();
   applied_lsn_ = state.position.lsn;
-  needed_log_ = list_needed_log(state, state.archive.hold_lsn ? 0 : origin_.min_log_bytes);
+  // A member that still has archived log may have no evidence that the archive holds it.
+  needed_log_ = unite_ranges(list_needed_log(state, state.archive.hold_lsn ? 0 : origin_.min_log_bytes),
+                             intersect_ranges(missing_log_, store::list_undeletable_log(state, {})));
   missing_payloads_ = list_needed_log(state, /*recent_bytes=*/0);
 }
 
@@ -90,10 +95,10 @@ void PayloadBackfill::forget_unneeded_log() {
 }
 
 void PayloadBackfill::save_if_changed() {
-  if (is_saving_ || saved_log_ == missing_log_ || (is_active() && get_time() < save_time_)) return;
+  const bool is_delayed = (is_active() || saved_log_ == kUnknownList) && get_time() < save_time_;
+  if (is_saving_ || saved_log_ == missing_log_ || is_delayed) return;
   is_saving_ = true;
   save_time_ = get_time() + kSaveInterval;
-  // After a failure the file lists too much, which hides only the loss of a segment that has arrived.
   saved_log_ = missing_log_;
   client_.get_host().run_job(
       [this, ranges = missing_log_] {
@@ -101,7 +106,10 @@ void PayloadBackfill::save_if_changed() {
       },
       [this](const Result<>& saved) {
         is_saving_ = false;
-        if (!saved) spdlog::warn("cannot save the list of missing payloads: {}", saved.error().message);
+        if (!saved) {
+          spdlog::warn("cannot save the list of missing payloads yet: {}", saved.error().message);
+          saved_log_ = kUnknownList;
+        }
         if (saved_log_.value().empty()) spdlog::info("the copy of the old log is complete");
       });
 }
@@ -156,22 +164,25 @@ void PayloadBackfill::poll_holder(Holder& holder) {
       });
 }
 
-// Returns the needed log that no member offers, although a complete one has passed it.
+// Returns the needed log that no member offers, although a complete one has passed it, or every member has.
 std::optional<PayloadBackfill::TrimmedLog> PayloadBackfill::find_trimmed_log() {
   LsnRanges ranges = needed_log_;
   const Holder* complete_holder = nullptr;
+  bool have_all_passed = true;
   for (const Holder* holder : list_holders()) {
     if (!holder->has_poll_result) return std::nullopt;
-    if (!holder->offer) continue;
-    ranges = subtract_ranges(ranges, holder->log_ranges);
-    if (complete_holder == nullptr && !holder->offer->has_backfill() &&
-        !holder->offer->lacks_intact_store() && is_active() &&
-        Lsn{holder->offer->end_lsn()} >= missing_log_.back().end)
-      complete_holder = holder;
+    const bool has_passed = holder->offer && !holder->offer->lacks_intact_store() && is_active() &&
+                            Lsn{holder->offer->end_lsn()} >= missing_log_.back().end;
+    have_all_passed &= has_passed;
+    if (holder->offer) ranges = subtract_ranges(ranges, holder->log_ranges);
+    if (complete_holder == nullptr && has_passed && !holder->offer->has_backfill()) complete_holder = holder;
   }
   is_offered_ = ranges != needed_log_;
-  if (complete_holder == nullptr || ranges.empty()) return std::nullopt;
-  return TrimmedLog{complete_holder->peer.name(), Lsn{complete_holder->offer.value().end_lsn()}, ranges};
+  if (ranges.empty()) return std::nullopt;
+  if (complete_holder != nullptr)
+    return TrimmedLog{complete_holder->peer.name(), Lsn{complete_holder->offer.value().end_lsn()}, ranges};
+  // No store supersedes this one, but the log that it does not require is gone.
+  return have_all_passed ? std::optional(TrimmedLog{.end_lsn = Lsn::max(), .ranges = ranges}) : std::nullopt;
 }
 
 std::string PayloadBackfill::find_superseding_member() const {

@@ -9,12 +9,15 @@
 #include "consensus/health/payload_copies.h"
 #include "consensus/record/record.h"
 #include "copy/damaged_frames.h"
-#include "copy/missing_log.h"
+#include "copy/old_log.h"
 #include "copy/rebuild_directory.h"
 #include "node/storage/log_id.h"
+#include "store/rocksdb/file_verification.h"
 
 namespace sitelog::node {
 namespace {
+
+constexpr Duration kHandoverRetryDelay = std::chrono::seconds(1);
 
 replication::CopyOrigin add_backfill_settings(replication::CopyOrigin origin, const config::Config& config,
                                               NodeStorage& storage) {
@@ -22,6 +25,22 @@ replication::CopyOrigin add_backfill_settings(replication::CopyOrigin origin, co
   if (storage.keeps_payloads_in_log()) origin.max_accompanying_bytes = config.replication.window_bytes;
   origin.get_durable_state = [&storage] { return storage.get_store().get_durable_state(); };
   return origin;
+}
+
+// Blocks. Returns false only on proof that the store has no unexpired payload of its own.
+bool may_hold_payloads(NodeStorage& storage, env::FileSystem& file_system,
+                       const std::filesystem::path& store_directory) {
+  if (storage.has_store()) {
+    const store::Storage& store = storage.get_store();
+    bool has_payload = false;
+    const Result<> scanned =
+        store.scan_payloads(store.get_durable_state().payload_expiry_lsn, [&](const auto&) {
+          has_payload = true;
+          return false;
+        });
+    if (scanned) return has_payload;
+  }
+  return store::may_have_payload_files(file_system, store_directory);
 }
 
 }  // namespace
@@ -43,6 +62,7 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
       origin_(add_backfill_settings(std::move(origin), config, storage)),
       storage_(storage),
       replica_(replica),
+      may_store_hold_payloads_(may_hold_payloads(storage, disk.file_system, origin_.directory / "store")),
       client_(host, seed),
       server_(host, disk, origin_, state_),
       repairer_(host, replica.get_engine(), storage.get_log(), repair_context_, disk.file_system,
@@ -52,6 +72,11 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
                        std::bind_front(&consensus::Replica::append_repaired_frames, &replica)}),
       backfill_(client_, replica.get_engine(), disk, origin_, repair_context_, node.name) {
   state_.backfill = &backfill_;
+  repairer_.set_trim_check([this](LsnRange range) {
+    const store::StorageState state = origin_.get_durable_state();
+    return range.end + (state.archive.hold_lsn ? 0 : origin_.min_log_bytes) <= state.position.lsn &&
+           !overlaps_range(store::list_required_ranges(state), range);
+  });
   for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint,
                           replication::ObjectKind::kRawLog})
     replica.get_engine().get_sender().set_source(kind, &server_);
@@ -149,12 +174,16 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
           .min_lsn = storage_.get_end_lsn() + 1,
           .accepts_deferred_log = can_accept_deferred_log(),
           .final_log_bytes = 2 * config_.storage.segment_bytes + config_.replication.window_bytes,
-          .old_log = &storage_.get_log()},
+          .old_log = &storage_.get_log(),
+          .old_store = storage_.has_store() ? &storage_.get_store() : nullptr},
       std::move(sources));
 }
 
-// A copy keeps the node's segments, but not the blob files of its store.
+// A copy keeps the node's segments, but not the blob files of its store. Otherwise: a node that has changed
+// `payload_storage`, or has copied the store of one with blob files, gives up the last copy of their
+// payloads.
 bool CopyService::can_accept_deferred_log() const {
+  if (may_store_hold_payloads_ && !is_mutated("discard_stored_payloads")) return false;
   return storage_.keeps_payloads_in_log() || storage_.get_end_lsn() == Lsn{};
 }
 
@@ -199,6 +228,7 @@ void CopyService::start_replacement(Lsn min_lsn) {
                        .history_id = state_.history_id,
                        .min_lsn = min_lsn,
                        .accepts_deferred_log = superseding_member.empty() && can_accept_deferred_log(),
+                       .old_store = storage_.has_store() ? &storage_.get_store() : nullptr,
                        .kept_log = &storage_.get_log()},
                    list_sources(*source, config_.replication.catch_up_rate));
 }
@@ -342,28 +372,37 @@ bool CopyService::supervise_rebuild() {
     return does_log_cover_replacement() && replication::commit_rebuild(disk_.file_system, origin_.directory);
   if (handover_ == Handover::kDone) return replication::commit_rebuild(disk_.file_system, origin_.directory);
   // The segments that the copy keeps must hold no void frame.
-  if (storage_.get_end_lsn() != Lsn{} && !rebuild_->find_directory()->get_manifest().deferred_log().empty() &&
-      !is_checkpoint_on_history())
-    return false;
+  if (storage_.get_end_lsn() != Lsn{} && !is_checkpoint_on_history()) return false;
 
   handover_ = Handover::kRunning;
   client_.get_host().run_job(
       std::bind_front(&CopyService::hand_over_copy, this, *rebuild_->find_directory(),
-                      server_.list_followers(), storage_.get_max_end_lsn()),
-      [this](const Result<>& result) { handover_ = result ? Handover::kDone : Handover::kDue; });
+                      server_.list_followers(), storage_.get_max_end_lsn(), repair_context_.is_on_history),
+      [this](const Result<>& result) {
+        if (result) {
+          handover_ = Handover::kDone;
+          return;
+        }
+        spdlog::warn("cannot prepare the restart on the copy yet: {}", result.error().message);
+        // The next Copier checks the copy again, and replaces a checkpoint that is damaged.
+        if (result.error().code == ErrorCode::kCorruption) rebuild_->request_stop();
+        client_.get_host().set_timer(kHandoverRetryDelay, [this] { handover_ = Handover::kDue; });
+      });
   return false;
 }
 
 // Blocks. Prepares a complete rebuild for the restart.
 Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
-                                     const std::set<std::string>& followers, Lsn max_end_lsn) {
+                                     const std::set<std::string>& followers, Lsn max_end_lsn,
+                                     const log::Log::FramePredicate& is_on_history) {
   // Otherwise: the old log's faulty range held an acknowledged frame that is not committed on the source yet,
   // and the rebuilt node proves that it does not exist.
   const Lsn end_lsn =
       std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
   if (max_end_lsn > end_lsn)
     SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
-  SITELOG_RETURN_IF_ERROR(replication::keep_old_segments(disk_.file_system, copy, origin_.log));
+  SITELOG_RETURN_IF_ERROR(
+      replication::keep_old_log(disk_, copy, end_lsn, origin_.log, origin_.directory / "log", is_on_history));
   SITELOG_RETURN_IF_ERROR(log::mark_as_copy(disk_.file_system, copy.path / "log"));
   SITELOG_RETURN_IF_ERROR(save_log_id(disk_.file_system, copy.path / "log", storage_.get_log_id()));
   // After an error, the followers take another checkpoint.

@@ -58,7 +58,7 @@ class CopyService {
   bool supervise_repairs();
   bool supervise_rebuild();
   Result<> hand_over_copy(const replication::CopyDirectory& copy, const std::set<std::string>& followers,
-                          Lsn max_end_lsn);
+                          Lsn max_end_lsn, const log::Log::FramePredicate& is_on_history);
 
   const config::Config& config_;
   const config::ProcessConfig& node_;
@@ -66,7 +66,8 @@ class CopyService {
   const replication::CopyOrigin origin_;
   NodeStorage& storage_;
   consensus::Replica& replica_;
-  std::uint64_t record_version_ = 0;  // Of the next two members.
+  const bool may_store_hold_payloads_;  // At the start. Only `payload_storage = "blob"` adds some.
+  std::uint64_t record_version_ = 0;    // Of the next two members.
   replication::CopyServer::NodeState state_;
   replication::RepairContext repair_context_;
   replication::CopyClient client_;

@@ -48,7 +48,12 @@ bool is_repairable(const World& world, const Cluster& cluster, const log::Log& l
 
 bool has_repairable_damage(const World& world, const Cluster& cluster, SimulatedNode& node) {
   const log::Log& log = node.get_storage().get_log();
-  return std::ranges::any_of(node.get_disk().damaged_lsns, [&](Lsn lsn) {
+  // A rebuild and a backfill also copy the damage of other nodes.
+  std::set<Lsn> lsns = node.get_disk().damaged_lsns;
+  if (node.get_replica().make_status().log_health().damaged_segment_count() != 0) {
+    for (const auto& [start_lsn, end_lsn] : log.list_segment_ranges()) lsns.insert(start_lsn);
+  }
+  return std::ranges::any_of(lsns, [&](Lsn lsn) {
     const std::optional<Lsn> frame_lsn = find_damaged_frame(log, lsn);
     return frame_lsn && is_repairable(world, cluster, log, *frame_lsn);
   });

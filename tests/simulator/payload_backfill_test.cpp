@@ -197,6 +197,84 @@ TEST_P(PayloadBackfillTest, RebuildOfTheLastCompleteNodeKeepsItsPayloads) {
   check_replicas(world_, get_cluster());
 }
 
+// Catches: discard_stored_payloads
+TEST_P(PayloadBackfillTest, NodeThatOnceUsedBlobFilesTakesNoIncompleteStore) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  start_cluster();
+  bool& keeps_payloads_in_log = world_.scenario.storage.database.keep_payloads_in_log;
+  keeps_payloads_in_log = false;
+  kill_processes("main4");
+  start_processes("main4");
+  ASSERT_TRUE(wait_until(5s, [&] { return get_node("main4").is_open(); }));
+  keeps_payloads_in_log = true;
+  ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
+  kill_processes("main4");
+  const auto count_stored_payloads = [&] {
+    std::size_t count = 0;
+    get_or_throw(
+        get_node("main4").get_disk().store.scan_payloads(Lsn{}, [&](const auto&) { return ++count != 0; }));
+    return count;
+  };
+  const std::size_t payload_count = count_stored_payloads();
+  ASSERT_GT(payload_count, 0);
+  ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
+  wipe_nodes("dr");
+  set_copy_interval("main", 400ms);
+  start_processes("dr");
+  ASSERT_TRUE(
+      wait_until(60s, [&] { return world_.statistics.rebuild_count == 2 && get_voter_count() == 4; }));
+  ASSERT_GT(get_missing_bytes("dr1"), kOldLogBytes);
+  for (const char* name : {"main1", "main2", "main3"}) kill_processes(name);
+  for (const char* name : {"main1", "main2", "main3"}) wipe_nodes(name);
+  get_cluster().start_load();
+  ASSERT_TRUE(wait_for_confirmation(60s));
+  get_cluster().stop_load();
+  start_processes("main");
+  set_copy_interval("all", 1ms);
+  ASSERT_TRUE(wait_until(60s, [&] { return world_.statistics.rebuild_count >= 5; }));
+  run_for(30s);
+  EXPECT_GE(count_stored_payloads(), payload_count);
+}
+
+// Catches: fetch_before_first_heartbeat
+TEST_P(PayloadBackfillTest, EmptySiteIsRebuiltAlthoughTheEpochBeganInAShortLog) {
+  config_.replication.window_bytes = kOldLogBytes / 2;
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(write_log(1 * kKiB));
+  ASSERT_LT(get_node("main1").get_storage().get_end_lsn(), Lsn{config_.replication.window_bytes});
+  consensus::Operation switchover;
+  switchover.set_primary("main2");
+  ASSERT_EQ(run_operation(switchover), "");
+  ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
+  ASSERT_NO_FATAL_FAILURE(return_empty_site());
+  expect_complete_replicas();
+}
+
+// The case of a random run whose final check came before the repair, and reported a lost payload.
+TEST_P(PayloadBackfillTest, CopiedDamageIsRepairedOnceAnIntactHolderReturns) {
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
+  const Lsn lsn = get_node("main1").get_storage().get_database().get_log_payload_ranges().at(0).begin;
+  kill_processes("main4");
+  kill_processes("dr");
+  for (const char* name : {"main1", "main2", "main3"}) {
+    log::Log& log = get_node(name).get_storage().get_log();
+    get_node(name).get_disk().flip_log_bit(log, lsn);
+    log.report_damage(lsn);
+  }
+  wipe_nodes("dr");
+  start_processes("dr");
+  ASSERT_TRUE(wait_until(60s, [&] {
+    return get_missing_bytes("dr1") == 0 && get_missing_bytes("dr2") == 0 &&
+           world_.statistics.rebuild_count == 2;
+  }));
+  ASSERT_TRUE(find_damaged_frame(get_node("dr1").get_storage().get_log(), lsn));
+  start_processes("main4");
+  expect_complete_replicas();
+  for (SimulatedNode* node : find_nodes("all"))
+    EXPECT_EQ(find_damaged_frame(node->get_storage().get_log(), lsn), std::nullopt) << node->get_name();
+}
+
 // Catches: remove_last_payload_copy
 TEST_P(PayloadBackfillTest, LastCompleteNodeIsNeitherRemovedNorStopped) {
   ASSERT_NO_FATAL_FAILURE(leave_one_complete_node());

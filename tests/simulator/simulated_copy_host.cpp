@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "copy/rebuild_directory.h"
+#include "simulator/payload_oracle.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -69,6 +70,9 @@ void SimulatedCopyHost::open_disk(SimulatedDisk& disk) {
       },
       env::kBlockBytes});
   const path& directory = world_.scenario.storage.directory;
+  std::vector<store::PayloadReference> payloads;
+  if (const auto snapshot = find_snapshot(file_system, directory / "rebuilt/store"))
+    payloads = list_intact_payloads(disk, (*snapshot)->store);
   get_or_throw(replication::install_rebuilt_data(*copy_disk_, directory));
   if (get_or_throw(file_system.has_file(directory / "store/CURRENT"))) {
     disk.store.copy_from(get_or_throw(find_snapshot(file_system, directory / "store"))->store);
@@ -77,6 +81,7 @@ void SimulatedCopyHost::open_disk(SimulatedDisk& disk) {
       ++world_.statistics.replaced_store_count;
     get_or_throw(file_system.remove_directory(directory / "store"));
     ++world_.statistics.rebuild_count;
+    check_payloads_are_kept(disk, payloads);
   }
   get_or_throw(file_system.create_directory(directory / "store"));
 }

@@ -7,6 +7,7 @@
 
 #include "base/system.h"
 #include "base/text.h"
+#include "copy/nested_segments.h"
 #include "copy/rebuild_directory.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
@@ -22,6 +23,7 @@ constexpr std::uint32_t kCorruptionFormatVersion = 1;
 constexpr Duration kReadErrorConfirmationDelay =
     std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
 constexpr Duration kFullDiskRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMergeWaitTimeout = std::chrono::seconds(2);  // A stop of the node waits as long.
 constexpr Duration kOwnerRetryInterval = std::chrono::milliseconds(100);
 
 // An unreadable owner file counts as a possible loss, after which the node proves nothing to a recovery.
@@ -46,6 +48,7 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
   const Lsn verified_lsn = get_or_throw(replication::install_rebuilt_data(copy_disk_, path_));
+  get_or_throw(replication::merge_nested_segments(env::get_posix_file_system(), path_ / "log"));
   // These files are also the probes by which the log and the store tell a bad sector from an outage.
   get_or_throw(NodeStorage::repair_owner_files(env::get_posix_file_system(), path_, node_name_,
                                                volumes_.is_volume(path_ / "log")));
@@ -70,7 +73,8 @@ void DataDirectory::load_corruption() {
   if (!std::filesystem::exists(corruption_path)) return;
   const auto description =
       env::read_checksummed_file(env::get_posix_file_system(), corruption_path, kCorruptionFormatVersion);
-  corruption_description_ = make_printable(description.value_or("").value_or(""));
+  corruption_description_ =
+      make_printable(description ? description->value_or("") : description.error().message);
   is_store_corrupt_ = true;
   spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
 }
@@ -88,6 +92,7 @@ NodeStorage::StoreResult DataDirectory::open_store(const config::StorageConfig& 
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
   store_options.on_write_failure = [this] { has_store_failed_ = true; };
+  store_options.merge_wait_timeout = kMergeWaitTimeout;
   Result<> deletion_check;
   store_options.check_deletion = [&](const store::StorageState& state, const auto& unlisted_paths) {
     return deletion_check =

@@ -1,6 +1,7 @@
 #include "node/storage/store_deletion_check.h"
 
 #include "copy/copy_check.h"
+#include "copy/missing_log.h"
 
 namespace sitelog::node {
 
@@ -20,8 +21,13 @@ Result<> check_store_deletion(env::FileSystem& file_system, const std::filesyste
   // A later batch may have copied payloads to a blob file, after which their segments were trimmed.
   const bool has_blob_file =
       std::ranges::count(unlisted_paths, ".blob", &std::filesystem::path::extension) != 0;
-  const auto gaps = find_log_gaps(file_system, log_directory, state.position.lsn,
-                                  has_blob_file ? state.log_payload_ranges : replication::LsnRanges{});
+  LsnRanges payload_ranges = has_blob_file ? state.log_payload_ranges : LsnRanges{};
+  // No batch copies payloads while some are missing, so no unlisted file has those. Otherwise: a crash during
+  // a flush makes every node that lacks old payloads refuse its intact store. An unreadable list excuses no
+  // gap.
+  if (const Result<LsnRanges> missing_log = replication::load_missing_log(file_system, log_directory))
+    payload_ranges = subtract_ranges(payload_ranges, *missing_log);
+  const auto gaps = find_log_gaps(file_system, log_directory, state.position.lsn, std::move(payload_ranges));
   SITELOG_RETURN_IF_ERROR(gaps);
   if (gaps->empty()) return {};
   return make_error(

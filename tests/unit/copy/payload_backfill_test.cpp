@@ -60,6 +60,38 @@ TEST_F(PayloadBackfillTest, FrameWithoutAnIntactCopyArrivesAsDamage) {
             get_or_throw(hosts_[1].log->read_bytes(intact_lsn, 100)).get_view());
 }
 
+TEST_F(PayloadBackfillTest, SegmentThatEveryHolderHasLostArrivesAsDamage) {
+  const log::SegmentInfo segment = hosts_[1].log->find_segment(Lsn{}).value();
+  for (const std::size_t index : {1, 2}) {
+    get_or_throw(hosts_[index].file_system.remove_file(segment.path));
+    hosts_[index].state.unrepairable_log = {{segment.start_lsn, segment.end_lsn}};
+  }
+  scheduler_.run_for(5s);
+  EXPECT_FALSE(backfill_.value().is_active());
+  EXPECT_THAT(get_log().take_damage_reports(), ElementsAre(segment.start_lsn));
+}
+
+TEST_F(PayloadBackfillTest, ArchivedLogIsCopiedWhileAMemberHasIt) {
+  hosts_[0].store_state.archive = {std::exchange(hosts_[0].store_state.log_payload_ranges, {}),
+                                   Lsn{kLogBytes}};
+  const Lsn trimmed_lsn = hosts_[1].log->find_segment(Lsn{}).value().end_lsn;
+  for (const std::size_t index : {1, 2}) get_or_throw(hosts_[index].log->trim(trimmed_lsn));
+  scheduler_.run_for(5s);
+  EXPECT_FALSE(backfill_.value().is_active());
+  EXPECT_EQ(get_log().get_start_lsn(), trimmed_lsn);
+}
+
+TEST_F(PayloadBackfillTest, ArchivedLogThatOnlyIncompleteMembersLackIsForgotten) {
+  hosts_[0].store_state.archive = {std::exchange(hosts_[0].store_state.log_payload_ranges, {}),
+                                   Lsn{kLogBytes}};
+  for (const std::size_t index : {1, 2}) {
+    get_or_throw(hosts_[index].log->trim(Lsn::max()));
+    hosts_[index].state.backfill = &backfill_.value();
+  }
+  scheduler_.run_for(5s);
+  EXPECT_FALSE(backfill_.value().is_active());
+}
+
 // Catches: offer_incomplete_checkpoint
 TEST_F(PayloadBackfillTest, IncompleteNodeRefusesACallerThatNeedsEveryPayload) {
   hosts_[0].state.backfill = &backfill_.value();

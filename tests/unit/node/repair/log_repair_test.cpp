@@ -47,6 +47,7 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     std::string bytes;
     for (Lsn lsn; lsn < Lsn{kLogBytes}; lsn = lsn + kFrameBytes)
       bytes += log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}).get_bytes().get_view();
+    if (peer_damage_offset_) bytes[*peer_damage_offset_] ^= 1;
     bytes.resize(std::max(header.offset, peer_log_bytes_));
     bytes = bytes.substr(header.offset, peer == "down" ? 0 : header.get_byte_count());
     replication::ChunkHeader answer = header;
@@ -93,6 +94,7 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
   }
 
   std::uint64_t peer_log_bytes_ = kLogBytes;
+  std::optional<std::uint64_t> peer_damage_offset_;
   std::uint64_t subscribed_bytes_ = 0;
   replication::FakeCopyHost host_;
   replication::Engine engine_{*this, kMiB, /*seed=*/0};
@@ -118,6 +120,47 @@ TEST_F(LogRepairTest, ReadInsideAFrameIsNoDamage) {
   ASSERT_FALSE(log_->read_frames(Lsn{40'001}, kMiB));
   EXPECT_EQ(repair_log(), 0U);
   EXPECT_THAT(continue_repair(), IsEmpty());
+}
+
+// Catches: never_combine_frames
+TEST_F(LogRepairTest, CopiesThatAreDamagedInDifferentSectorsAreCombined) {
+  for (const bool is_peer_sector_unreadable : {false, true}) {
+    peer_damage_offset_ = 40'990;
+    if (is_peer_sector_unreadable) peer_log_bytes_ = 40'900;
+    flip_bit(40'010);
+    log_->report_damage(Lsn{40'010});
+    create_repairer();
+    for (int count = 0; count < 5; ++count) continue_repair();
+    EXPECT_THAT(continue_repair(), IsEmpty());
+    EXPECT_EQ(log_->verify_frames(Lsn{40'000}, 1), Lsn{41'000});
+  }
+}
+
+TEST_F(LogRepairTest, CopiesThatAreDamagedInOneSectorRepairNothing) {
+  peer_damage_offset_ = 40'101;
+  flip_bit(40'100);
+  log_->report_damage(Lsn{40'100});
+  create_repairer();
+  for (int count = 0; count < 5; ++count) continue_repair();
+  EXPECT_EQ(continue_repair().begin()->second.missing_lsn, Lsn{40'000});
+}
+
+TEST_F(LogRepairTest, LostSegmentBeforeATrimmedGapIsRepairedUpToTheGap) {
+  const std::vector<log::SegmentInfo> segments = log_->list_segments();
+  const Lsn gap_lsn = segments.at(2).start_lsn;
+  get_or_throw(log_->trim(segments.at(2).end_lsn, [&](Lsn start_lsn, Lsn) { return start_lsn < gap_lsn; }));
+  get_or_throw(file_system_.remove_file(log_->find_segment(segments[1].start_lsn).value().path));
+  reopen_log(Lsn{kLogBytes});
+  log_->report_damage(segments[1].start_lsn);
+  peer_log_bytes_ = gap_lsn.get_offset();
+  create_repairer();
+  repairer_.value().set_trim_check([&](LsnRange range) { return range.begin >= gap_lsn; });
+  for (int count = 0; count < 5; ++count) continue_repair();
+  EXPECT_THAT(continue_repair(), IsEmpty());
+  EXPECT_EQ(log_->get_start_lsn(), segments[2].end_lsn);
+  reopen_log(Lsn{kLogBytes});
+  EXPECT_TRUE(log_->compute_digest(Lsn{}, gap_lsn));
+  EXPECT_EQ(log_->find_segment(gap_lsn).has_value(), false);
 }
 
 TEST_F(LogRepairTest, RepairsAnyByteAndKeepsAppending) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 #include "support/simulated_file_system.h"
 
@@ -24,6 +25,14 @@ TEST(StoreDeletionCheckTest, AllowsOnlyWhatTheLogCanReproduce) {
   EXPECT_FALSE(can_delete(299, kept_payloads, "1.sst"));
   EXPECT_FALSE(can_delete(150, kept_payloads, "1.sst"));
   EXPECT_TRUE(can_delete(300, {Lsn{210}, Lsn{220}}, "1.sst"));
+  EXPECT_FALSE(can_delete(300, {Lsn{210}, Lsn{220}}, "1.blob"));
+
+  // A backfill has not copied those payloads yet, so no blob file can hold them.
+  get_or_throw(replication::save_missing_log(file_system, "log", {{Lsn{200}, Lsn{250}}}));
+  EXPECT_TRUE(can_delete(300, {Lsn{210}, Lsn{220}}, "1.blob"));
+  EXPECT_FALSE(can_delete(300, {Lsn{210}, Lsn{260}}, "1.blob"));
+  EXPECT_FALSE(can_delete(210, kept_payloads, "1.blob"));
+  file_system.flip_bit("log/missing-payloads", 0);
   EXPECT_FALSE(can_delete(300, {Lsn{210}, Lsn{220}}, "1.blob"));
 }
 

@@ -106,7 +106,9 @@ void LeaseElection::run_renewals(const std::stop_token& stop_token) {
   std::ignore = renewal_client_.read_keys({});  // Otherwise the first renewal would wait for this read.
   while (sleep_unless_stopped(kRenewalInterval, stop_token)) {
     std::int64_t lease_id = lease_id_;
-    if (lease_id != 0 && !renewal_client_.renew_lease(lease_id).value_or(true))
+    if (lease_id == 0) continue;
+    // After an error the lease can still exist.
+    if (const Result<bool> is_renewed = renewal_client_.renew_lease(lease_id); is_renewed && !*is_renewed)
       lease_id_.compare_exchange_strong(lease_id, 0);
   }
 }

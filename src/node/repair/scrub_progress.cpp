@@ -5,6 +5,8 @@
 #include <sstream>
 #include <utility>
 
+#include "node/storage/hint_file.h"
+
 namespace sitelog::node {
 namespace {
 
@@ -17,9 +19,8 @@ ScrubProgress::ScrubProgress(env::FileSystem& file_system, std::filesystem::path
     : file_system_(file_system),
       path_(std::move(path)),
       pass_interval_ms_(std::chrono::duration_cast<std::chrono::milliseconds>(pass_interval).count()) {
-  std::istringstream(
-      env::read_checksummed_file(file_system, path_, kFormatVersion).value_or("").value_or("")) >>
-      pass_time_ms_ >> completed_pass_time_ms_ >> next_position_ >> end_position_;
+  std::istringstream(read_hint_file(file_system, path_, kFormatVersion)) >> pass_time_ms_ >>
+      completed_pass_time_ms_ >> next_position_ >> end_position_;
 }
 
 ScrubProgress::~ScrubProgress() {

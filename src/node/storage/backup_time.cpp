@@ -1,6 +1,6 @@
 #include "node/storage/backup_time.h"
 
-#include "env/file_system.h"
+#include "node/storage/hint_file.h"
 
 namespace sitelog::node {
 namespace {
@@ -10,8 +10,8 @@ constexpr std::uint32_t kFormatVersion = 1;
 }  // namespace
 
 BackupTime::BackupTime(const std::filesystem::path& data_directory) : path_(data_directory / "backup-time") {
-  const auto text = env::read_checksummed_file(env::get_posix_file_system(), path_, kFormatVersion);
-  unix_time_ms_ = std::strtoll(text.value_or("").value_or("").c_str(), nullptr, 10);
+  const std::string text = read_hint_file(env::get_posix_file_system(), path_, kFormatVersion);
+  unix_time_ms_ = std::strtoll(text.c_str(), nullptr, 10);
 }
 
 Result<> BackupTime::save_time(std::int64_t unix_time_ms) {

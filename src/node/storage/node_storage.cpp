@@ -308,12 +308,13 @@ Result<bool> NodeStorage::load_state() {
 }
 
 // A named node writes `log/owner` before it takes part in an epoch, and knows of a loss since its data was
-// moved aside.
+// moved aside. A directory that cannot be read proves nothing, so it counts as missing.
 bool NodeStorage::is_log_directory_missing() const {
   const auto names = log::list_segment_names(file_system_, directory_ / "log");
-  return names && names->empty() && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
+  const Result<bool> has_owner = file_system_.has_file(directory_ / "log" / "owner");
+  return (!names || names->empty()) && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
          initial_state_.record().epoch() != 0 && !initial_state_.owner().node_name().empty() &&
-         file_system_.has_file(directory_ / "log" / "owner") == false;
+         !(has_owner && *has_owner);
 }
 
 std::string NodeStorage::find_reset_reason(Position applied_position) const {

@@ -6,6 +6,8 @@
 #include <sstream>
 #include <utility>
 
+#include "node/storage/hint_file.h"
+
 namespace sitelog::node {
 namespace {
 
@@ -22,8 +24,7 @@ constexpr Duration kSaveInterval = std::chrono::minutes(1);
 PayloadClock::PayloadClock(env::FileSystem& file_system, std::filesystem::path path, TimePoint now,
                            Lsn commit_lsn)
     : file_system_(file_system), path_(std::move(path)), save_time_(now), now_(now) {
-  std::istringstream lines(
-      env::read_checksummed_file(file_system, path_, kFormatVersion).value_or("").value_or(""));
+  std::istringstream lines(read_hint_file(file_system, path_, kFormatVersion));
   std::int64_t age_ms = 0;
   std::uint64_t offset = 0;
   while (Lsn{offset} < commit_lsn && lines >> age_ms >> offset)

@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "node/storage/hint_file.h"
+
 namespace sitelog::node {
 namespace {
 
@@ -16,10 +18,14 @@ std::optional<std::string> ReadErrorTracker::add_error(const store::FileRange& r
   // sector.
   const auto is_only_bad_range = [&](const store::FileRange& candidate) {
     const store::FileRange probe{probe_path_, 0, 1};
-    return can_read(probe) == true && can_read(candidate) == false && can_read(probe) == true;
+    // A file that does not open proves neither.
+    const auto has_outcome = [this](const store::FileRange& tested_range, bool is_readable) {
+      const Result<bool> outcome = can_read(tested_range);
+      return outcome && *outcome == is_readable;
+    };
+    return has_outcome(probe, true) && has_outcome(candidate, false) && has_outcome(probe, true);
   };
-  std::istringstream fields(
-      env::read_checksummed_file(file_system_, record_path_, kFormatVersion).value_or("").value_or(""));
+  std::istringstream fields(read_hint_file(file_system_, record_path_, kFormatVersion));
   store::FileRange first_range;
   std::int64_t first_time_ms = 0;
   if (fields >> first_range.path >> first_range.offset >> first_range.byte_count >> first_time_ms &&

@@ -66,11 +66,10 @@ bool has_bad_sector(env::FileSystem& file_system, const path& file_path) {
   if (!file || (*file)->read(0, env::kBlockBytes)) return false;
   // Zeros prove nothing, because the file system supplies unwritten blocks without the disk.
   const auto has_readable_data = [&](const std::string& name) {
-    return file_system.open_file(file_path.parent_path() / name, env::OpenMode::kRead, env::Caching::kDirect)
-               .and_then([](const auto& probe) { return probe->read(0, env::kBlockBytes); })
-               .value_or(SharedBytes{})
-               .get_view()
-               .find_first_not_of('\0') != std::string_view::npos;
+    const auto block =
+        file_system.open_file(file_path.parent_path() / name, env::OpenMode::kRead, env::Caching::kDirect)
+            .and_then([](const auto& probe) { return probe->read(0, env::kBlockBytes); });
+    return block && block->get_view().find_first_not_of('\0') != std::string_view::npos;
   };
   const auto names = file_system.list_directory(file_path.parent_path());
   return names && std::ranges::any_of(*names, has_readable_data) && !(*file)->read(0, env::kBlockBytes);
@@ -85,12 +84,14 @@ Result<std::optional<DataOwner>> read_owner_file(env::FileSystem& file_system, c
   return owner;
 }
 
+// An unreadable file proves no owner.
 bool has_second_log_owner(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
   const auto stored_owner =
-      read_message_file<DataOwner>(file_system, directory / kSecondLogOwnerPath, kOwnerFormatVersion)
-          .value_or(std::nullopt);
-  return stored_owner && stored_owner->cluster_id() == owner.cluster_id() &&
-         stored_owner->node_name() == owner.node_name();
+      read_message_file<DataOwner>(file_system, directory / kSecondLogOwnerPath, kOwnerFormatVersion);
+  if (!stored_owner) return false;
+  const std::optional<DataOwner>& second_owner = *stored_owner;
+  return second_owner && second_owner->cluster_id() == owner.cluster_id() &&
+         second_owner->node_name() == owner.node_name();
 }
 
 }  // namespace

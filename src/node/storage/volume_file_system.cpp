@@ -180,8 +180,10 @@ Result<> VolumeFileSystem::rename_directory(const fs::path& old_path, const fs::
   // Data that was moved aside is kept, although the next rebuild would otherwise remove it from the volume.
   for (const fs::path& volume : volumes_) {
     const fs::path replaced_path = volume / replication::kReplacedName;
-    if (old_path != data_directory_ / replication::kReplacedName || base_.has_file(replaced_path) == false)
-      continue;
+    if (old_path != data_directory_ / replication::kReplacedName) break;
+    const Result<bool> exists = base_.has_file(replaced_path);
+    SITELOG_RETURN_IF_ERROR(exists);
+    if (!*exists) continue;
     SITELOG_RETURN_IF_ERROR(base_.rename_directory(
         replaced_path, volume / new_path.parent_path().filename() / replication::kReplacedName));
   }

@@ -64,8 +64,12 @@ Result<> FilterFiles::link_files(const std::filesystem::path& target_directory) 
   SITELOG_RETURN_IF_ERROR(journal_paths);
   std::vector<std::filesystem::path> paths;
   for (const auto& [begin_lsn, path] : *journal_paths) paths.push_back(path);
-  for (std::size_t index = 0; file_system_.has_file(get_part_path(index)).value_or(false); ++index)
+  for (std::size_t index = 0;; ++index) {
+    const Result<bool> exists = file_system_.has_file(get_part_path(index));
+    SITELOG_RETURN_IF_ERROR(exists);
+    if (!*exists) break;
     paths.push_back(get_part_path(index));
+  }
   for (const std::filesystem::path& path : paths) {
     std::error_code error;
     std::filesystem::create_hard_link(path, target_directory / path.filename(), error);
@@ -169,8 +173,11 @@ Result<> FilterFiles::save_part(const KeyFilter& filter, FilterPosition durable_
 
 // Parts beyond `part_count` are left from a larger filter.
 Result<> FilterFiles::remove_unused_files(std::size_t part_count, std::optional<Lsn> oldest_lsn) {
-  for (std::size_t index = part_count; file_system_.has_file(get_part_path(index)).value_or(false); ++index)
-    SITELOG_RETURN_IF_ERROR(file_system_.remove_file(get_part_path(index)));
+  for (std::size_t index = part_count;; ++index) {
+    const Result<> removed = file_system_.remove_file(get_part_path(index));
+    if (!removed && removed.error().code == ErrorCode::kNotFound) break;
+    SITELOG_RETURN_IF_ERROR(removed);
+  }
   return oldest_lsn ? journal_.remove_before(*oldest_lsn) : Result<>{};
 }
 

@@ -23,7 +23,8 @@ def blank_comments_and_literals(text: str) -> str:
 
 
 def find_checked_functions(sources: dict[Path, str]) -> set[str]:
-    return {name for path, text in sources.items() for value_type, name, parameters in DECLARATION.findall(text)
+    return {name for path, text in sources.items()
+            for value_type, name, parameters in DECLARATION.findall(text)
             if path.name == "file_system.h" or "FileSystem&" in parameters or value_type == "bool"}
 
 
@@ -56,13 +57,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("source_directory", type=Path)
     paths = sorted(parser.parse_args().source_directory.rglob("*"))
-    sources = {path: blank_comments_and_literals(path.read_text()) for path in paths if path.suffix in (".cpp", ".h")}
+    sources = {path: blank_comments_and_literals(path.read_text())
+               for path in paths if path.suffix in (".cpp", ".h")}
     functions = find_checked_functions(sources)
     exit_status = 0
     for path, text in sources.items():
         for index, function in sorted(set(find_violations(text, functions))):
             line_number = text.count("\n", 0, index) + 1
-            print(f"{path}:{line_number}: this ignores an error of {function}; only ErrorCode::kNotFound means absent")
+            print(f"{path}:{line_number}: this ignores an error of {function}; "
+                  "only ErrorCode::kNotFound means absent")
             exit_status = 1
     return exit_status
 

@@ -11,4 +11,4 @@ without a failover.
 
 **Test.** `OnlyAWriteAbandonsThePrimary`.
 
-**Cost.** A read that the primary is still working on waits as long as on a direct connection.
+**Cost.** The node must end the late read itself, which it does after `hold_timeout`.

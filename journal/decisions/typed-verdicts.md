@@ -30,3 +30,7 @@ Any committed state from there on is linearizable for that read.
 A request cannot be withdrawn from a link, because replies carry no number. So the gateway closes links, and the
 question is whom that hurts. On the primary it gives `UNKNOWN` to other clients' writes, so only a write may cause it.
 Any other node has only reads and writes of an ended epoch, so 2 s suffice there.
+
+That left two holes: a late read on the primary had no limit, and the gateway cannot tell a `LOG.READ` that blocks from
+one that hangs. So the node's pipeline also refuses a gateway's read whose worker is late, and keeps the request aside
+until the worker returns.

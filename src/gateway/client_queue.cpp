@@ -220,7 +220,8 @@ void ClientQueue::handle_reply(const link::Reply& reply, std::string_view body, 
 }
 
 void ClientQueue::handle_link_loss(TimePoint now) {
-  // Otherwise: CLIENT KILL replies, and a write of the killed connection then leaves the old link's socket.
+  // Otherwise: the session moves to a thread whose links carry no fence, its next write or its barrier is
+  // answered, and the lost write then leaves the old link's socket.
   if (sent_write_bytes_ > 0 && !is_mutated("release_client_before_fence"))
     fence_number_ = host_->get_fences().get_last_number();
   const bool was_stuck = is_stuck(now);

@@ -67,6 +67,7 @@ class ClientQueueTest : public testing::Test, private QueueHost {
   }
 
   RouteTable routes_;
+  FenceList fences_;
   ClientQueue queue_{*this, /*client_index=*/0};
   TimePoint now_;
   std::vector<Attempt> attempts_;
@@ -82,7 +83,6 @@ class ClientQueueTest : public testing::Test, private QueueHost {
   }
   void send_cancel(const Route& /*route*/, std::uint32_t /*client_index*/) override {}
 
-  FenceList fences_;
   GatewayMetrics counters_;
   const consensus::ServingState serving_state_{.is_primary = true, .is_readable = true};
   frontend::ConnectionRegistry connections_{[] {}};
@@ -181,6 +181,16 @@ TEST_F(ClientQueueClusterTest, ProbeThatThePrimaryRejectsEndsAtOnce) {
   answer_attempt({.verdict = Verdict::kUnauthenticated}, "-NOAUTH\r\n");
   EXPECT_THAT(take_replies(), testing::StartsWith("-UNKNOWN"));
   EXPECT_TRUE(queue_.is_rejected());
+}
+
+// Catches: release_client_before_fence
+TEST_F(ClientQueueClusterTest, QueueMayLeaveItsThreadOnlyOnceItsLostWriteIsFenced) {
+  add_command({"SET", "key", "1"});
+  fences_.add_link(Epoch{1}, /*connection_id=*/7);
+  queue_.handle_link_loss(now_);
+  EXPECT_FALSE(queue_.is_fenced());
+  fences_.acknowledge_fence(7);
+  EXPECT_TRUE(queue_.is_fenced());
 }
 
 TEST_F(ClientQueueClusterTest, DiscardedQueueLastsUntilItsUnconfirmedWriteIsDecided) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/format/archive_reader.h"
 #include "archive/format/object_upload.h"
 #include "archive/format/restorable_ranges.h"
 
@@ -87,6 +88,7 @@ class LocationCheck {
     const bool has_problem = std::ranges::any_of(report.problems, [&](const ObjectProblem& problem) {
       return !problem.is_repaired && (problem.url.empty() || problem.url == url);
     });
+    if (!has_problem && last_range != nullptr) check_last_epoch(report);
     if (has_problem || is_end_restorable || get_due_lsn() <= result_->start_lsn || find_awaited_checkpoint())
       return;
     report.problems.push_back(
@@ -97,6 +99,22 @@ class LocationCheck {
   }
 
  private:
+  // A restore checks each frame against the newest record, and nothing else reveals that all locations lack
+  // it.
+  void check_last_epoch(VerificationReport& report) const {
+    const Result<consensus::ClusterRecord> record = read_newest_record({store_}, options_.branch);
+    const auto frames = record.and_then([&](const consensus::ClusterRecord&) {
+      return ArchiveReader({store_}, options_.branch).read_frames(Lsn{get_due_lsn() - Lsn{1}}, 1);
+    });
+    if (frames && frames->front().get_epoch() <= Epoch{record->epoch()}) return;
+    report.problems.push_back(
+        {.url = store_->get_url(),
+         .subject = format_record_prefix(options_.branch),
+         .description = frames ? fmt::format("the record of epoch {} is missing", frames->front().get_epoch())
+                               : frames.error().message,
+         .is_unreadable = !frames});
+  }
+
   void scan_location() { result_ = scanner_.find_restorable_ranges({.lists_all_ranges = true}); }
   // Uploads are concurrent, so objects beyond the due LSN can still be missing.
   Lsn get_due_lsn() const { return std::min(due_lsn_, result_->end_lsn); }

@@ -23,6 +23,8 @@ class VerificationTest : public testing::Test {
     for (int count = 0; count < 3; ++count) objects_.push_back(log_.add_object({100, 200}));
     consensus::ClusterRecord record;
     record.set_cluster_id(7);
+    record.set_epoch(1);
+    record.add_history()->set_epoch(1);
     for (const auto& store : log_.stores) get_or_throw(upload_record(*store, log_.branch.id, record));
     options_ = {.branch = log_.branch.id, .head = ChainPoint{Lsn{log_.bytes.size()}, log_.chain}};
   }
@@ -125,9 +127,18 @@ TEST_F(VerificationTest, AcceptsALaggingLocationAndLogThatWasNeverArchived) {
   options_.due_lsns = {last.get_header().end_lsn, objects_.back().get_header().end_lsn};
   EXPECT_THAT(list_problems(),
               ElementsAre(fmt::format("damaged first://the log up to LSN {}", last.get_header().end_lsn)));
-  log_.add_record();
   log_.add_checkpoint(0, last.get_header().end_lsn);
   EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST(RecordVerificationTest, ReportsThatNoRecordHasTheEpochOfTheLastLog) {
+  ArchivedLog log;
+  log.add_object({100});
+  consensus::ClusterRecord record;
+  record.set_cluster_id(7);
+  get_or_throw(upload_record(*log.stores[0], log.branch.id, record));
+  EXPECT_THAT(get_or_throw(verify_archive({log.stores[0]}, {.branch = log.branch.id})).problems,
+              ElementsAre(Field(&ObjectProblem::description, "the record of epoch 1 is missing")));
 }
 
 TEST_F(VerificationTest, IgnoresALaterReleasesRecordOfAnAncestor) {

@@ -158,6 +158,11 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
       *manifest.mutable_deferred_log() =
           encode_ranges(subtract_ranges(unite_ranges(deferred_log, missing_log), ranges));
     }
+  } else if (request.accepts_deferred_log()) {  // The backup then lists the payloads that this node lacks.
+    LsnRanges lost_log = subtract_ranges(missing_log, ranges);
+    std::erase_if(lost_log,
+                  [&](LsnRange range) { return !overlaps_range(state->log_payload_ranges, range); });
+    *manifest.mutable_deferred_log() = encode_ranges(lost_log);
   }
   for (const Lsn lsn : unrepairable_lsns) {
     if (!request.accepts_damaged_frames() || !overlaps_range(ranges, {lsn, lsn + 1})) continue;

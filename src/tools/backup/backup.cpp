@@ -37,6 +37,7 @@ struct SourcePlan {
   std::vector<consensus::Member> sources;  // Best first.
   Lsn min_lsn;
   bool has_confirmed_epoch = false;
+  bool lacks_payloads = false;  // Some member does.
 };
 
 SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& options,
@@ -51,6 +52,9 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
         state.view.record(),
         rank_sources(state, nodes, confirmed_lsn.has_value(), previous_name, client.get_config().storage),
         options.allows_stale ? Lsn{} : confirmed_lsn.value_or(Lsn{}), confirmed_lsn.has_value()};
+    plan.lacks_payloads = std::ranges::any_of(nodes, [](const consensus::NodeState& node) {
+      return node.status.log_health().backfill().missing_payload_bytes() != 0;
+    });
     if (!options.source.empty())
       plan.sources = {state.membership->get_member(get_or_throw(state.find_member_index(options.source)))};
     if (plan.sources.empty()) throw std::runtime_error("no member is reachable, registered and not suspect");
@@ -226,8 +230,10 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
          .history_id = node::make_history_id(plan.record),
          .min_lsn = plan.min_lsn,
          .is_for_backup = true,
+         .accepts_deferred_log = options.allows_damaged_log,
          .allows_damaged_log = options.allows_damaged_log},
-        plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
+        plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate),
+        plan.lacks_payloads);
     transferred_bytes += copy.transferred_bytes;
     BackupManifest manifest = make_manifest(client, plan, copy, mirror_path);
     save_mirror_record(mirror_path, manifest.record());

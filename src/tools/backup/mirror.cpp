@@ -80,7 +80,8 @@ void release_checkpoint(Guest& guest, const std::string& source, const replicati
 }  // namespace
 
 MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copier::Options& options,
-                           const std::vector<consensus::Member>& sources, std::uint64_t rate_limit) {
+                           const std::vector<consensus::Member>& sources, std::uint64_t rate_limit,
+                           bool is_log_damaged) {
   spdlog::set_level(spdlog::level::warn);  // The transport logs every session.
   Guest guest(client, sources);
   guest.engine.set_rate_limit(rate_limit);
@@ -95,7 +96,6 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
 
   std::set<std::string> used_sources;
   std::string error;
-  bool is_log_damaged = false;
   const net::PeriodicTimer timer(guest.io_context, kTickInterval, [&] {
     guest.client.handle_tick();
     guest.engine.handle_tick();

@@ -29,7 +29,7 @@ void add_backup_command(CLI::App& application) {
   command.add_flag("--allow-stale", options->allows_stale,
                    "Back up what the source has, even if that may lack confirmed writes");
   command.add_flag("--allow-damaged-log", options->allows_damaged_log,
-                   "Copy the frames that are damaged on every member as they are");
+                   "Copy damaged frames as they are, and leave out payloads that the source has lost");
   const auto set_rate = [options](const std::string& text) {
     const Result<std::uint64_t> rate = parse_byte_count(text);
     if (!rate) throw CLI::ValidationError("--rate", rate.error().message);

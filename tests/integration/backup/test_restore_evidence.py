@@ -45,6 +45,30 @@ def replace_location(cluster, site):
     return cluster.directory / "archive" / site / blocking_path.relative_to(replacement)
 
 
+def wait_until_stored(cluster, site, position):
+    wait_until(lambda: any(archive["site"] == site and archive["end_lsn"] >= get_lsn(position)
+                           for archive in get_archive_status(cluster).get("archives", [])),
+               f"{site} holds {position}", ARCHIVE_TIMEOUT)
+
+
+def wait_for_restorable_checkpoint(cluster, connection):
+    """Returns a position that dr restores from a checkpoint of all earlier writes."""
+    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "before-the-checkpoint")])
+    wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] >= get_lsn(position),
+               "dr has a new checkpoint", ARCHIVE_TIMEOUT)
+    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "after-the-checkpoint")])
+    wait_until_stored(cluster, "dr", position)
+    return position
+
+
+def remove_object(cluster, site, position):
+    """Removes the log object that holds `position`, and returns its log as a report lists it."""
+    paths = list_objects(cluster, site, "log/*/*/*")
+    index = next(index for index, path in enumerate(paths) if int(path.name) >= get_lsn(position))
+    paths[index].unlink()
+    return [{"begin_lsn": int(paths[index - 1].name) if index else 0, "end_lsn": int(paths[index].name)}]
+
+
 def has_position(log_ranges, position):
     return any(entry["begin_lsn"] < get_lsn(position) <= entry["end_lsn"] for entry in log_ranges)
 
@@ -79,21 +103,14 @@ def test_payloads_that_only_the_archive_has_or_that_it_has_lost_are_named(make_c
     write_filler(connection, mebibytes=20)
     wait_until_trimmed(cluster, positions["old-31"])
     assert has_position(create_backup(cluster)["archive_only_log"], positions["old-0"])
-    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "before-the-checkpoint")])
-    wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] >= get_lsn(position),
-               "a checkpoint follows the trim", ARCHIVE_TIMEOUT)
-    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "after-the-checkpoint")])
-    wait_until_archived(cluster, position)
+    position = wait_for_restorable_checkpoint(cluster, connection)
     destroy_cluster(cluster)
 
     report = restore_data(cluster, "--from", cluster.directory / "backups")
     assert has_position(report["archive_only_log"], positions["old-0"])
     options = (*make_archive_options(cluster, ["dr"]), "--position", position.decode())
     assert restore_data(cluster, *options)["lost_payload_ids"] == []
-    paths = list_objects(cluster, "dr", "log/*/*/*")
-    index = next(index for index, path in enumerate(paths) if int(path.name) >= get_lsn(positions["old-9"]))
-    paths[index].unlink()
-    lost_log = [{"begin_lsn": int(paths[index - 1].name) if index else 0, "end_lsn": int(paths[index].name)}]
+    lost_log = remove_object(cluster, "dr", positions["old-9"])
     report = restore_data(cluster, *options)
     assert report["lost_log"] == lost_log
     assert set(report["lost_payload_ids"]) == {name for name in positions
@@ -145,12 +162,7 @@ def test_blob_restore_from_the_checkpoint_of_a_fill_downloads_no_old_log(make_cl
     connection = cluster.open_connection("gateway")
     wait_until_logged_as_archived(cluster, write_filler(connection, mebibytes=20))
     replace_location(cluster, "main")
-    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "before-the-checkpoint")])
-    wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] >= get_lsn(position),
-               "a checkpoint follows the replacement", ARCHIVE_TIMEOUT)
-    [position] = run_on_primary(connection, [("ACCOUNT.CREATE", "after-the-checkpoint")])
-    wait_until(lambda: int(list_objects(cluster, "dr", "log/*/*/*")[-1].name) >= get_lsn(position),
-               "dr has the last write", ARCHIVE_TIMEOUT)
+    position = wait_for_restorable_checkpoint(cluster, connection)
     destroy_cluster(cluster)
     restore_data(cluster, *make_archive_options(cluster, ["dr"]), "--position", position.decode())
     assert min(int(path.name[:20]) for path in (cluster.directory / "main1/log").glob("*.log")) > 16 * MIB
@@ -175,3 +187,33 @@ def test_restore_ignores_a_location_that_was_left_out(make_cluster):
     branch_path.unlink()
     os.mkfifo(branch_path)  # Opening it blocks.
     assert restore_data(cluster, *make_archive_options(cluster, ["dr"]))["is_archive_configured"] is True
+
+
+def test_restore_succeeds_without_log_that_its_checkpoint_needs_for_payloads(make_cluster):
+    cluster = make_cluster("--archive", settings=SETTINGS | {"storage.archive_checkpoint_interval": "2s"})
+    connection = cluster.open_connection("gateway")
+    replace_location(cluster, "main")  # No log counts as archived from now on, so checkpoints need all of it.
+    positions = {}
+    for prefix in ("first", "lost", "last"):
+        positions |= write_transfers(connection, prefix, mebibytes=1)
+        wait_until_stored(cluster, "dr", positions[f"{prefix}-31"])
+    position = wait_for_restorable_checkpoint(cluster, connection)
+    destroy_cluster(cluster)
+    lost_log = remove_object(cluster, "dr", positions["lost-9"])
+    lost_ids = {name for name in positions if has_position(lost_log, positions[name])}
+
+    options = (*make_archive_options(cluster, ["dr"]), "--position", position.decode())
+    assert restore_data(cluster, *options, "--dry-run")["lost_log"] == lost_log
+    report = restore_data(cluster, *options)
+    assert (report["lost_log"], set(report["lost_payload_ids"])) == (lost_log, lost_ids)
+    start_restored_cluster(cluster)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    intact_positions = {name: positions[name] for name in positions.keys() - lost_ids}
+    assert_payloads(cluster.open_connection("dr1"), intact_positions)
+
+    backup_command = ("backup", "--to", cluster.directory / "backups", "--node", "main1")
+    assert "--allow-damaged-log" in cluster.run_admin_command(*backup_command, check=False).stderr
+    for _ in range(2):  # The second one verifies the first.
+        assert cluster.run_json_command(*backup_command, "--allow-damaged-log")["lost_log"] == lost_log
+    destroy_cluster(cluster)
+    assert set(restore_data(cluster, "--from", cluster.directory / "backups")["lost_payload_ids"]) == lost_ids

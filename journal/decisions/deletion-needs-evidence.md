@@ -41,8 +41,5 @@ A deleted `operator==` would catch only the comparisons. The script goes by name
 - A rebuilt node copies up to `local_log_bytes` (16 GiB) of archived log. It does so after it has become a voter, unless it must take the whole log with the store.
 - A node whose store holds payloads takes the old log with the store, so it becomes a voter later, and it waits while no member is complete.
 - The handover opens the copied store once more, and reads the faulty range, if there is one.
-
-## Limit
-
-A node with payloads in blob files that is rebuilt from a member with payloads in the log does not keep those that the member has already trimmed to the archive.
-That member has checked the locations, but this node has not. Keeping them needs an import of blob files into another store, which was not attempted.
+- A node with payloads in blob files that is rebuilt from a member which has trimmed them to the archive moves its old store to `aside-<time>/`, and an operator must delete that.
+  Importing the payloads into the new store was rejected, because it copies terabytes. Waiting for a check of the archive was rejected, because an outage of the archive would block the rebuild.

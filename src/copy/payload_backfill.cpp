@@ -17,6 +17,10 @@ constexpr std::size_t kMaxDownloadCount = 4;
 // Below this rate there is one download. The others would wait behind it for so long that they count as
 // stalled, and request their bytes again from another holder.
 constexpr std::uint64_t kMinParallelRate = 1 * kMiB;
+// Damaged frames still have intact payloads, but a longer range is likely a lost segment. Otherwise: its
+// zeros end the backfill, and nothing keeps the operator from removing the absent member that has the last
+// copy.
+constexpr std::uint64_t kMaxEarlyDamageBytes = 2 * kMiB;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kIdlePollInterval = 1s;  // While no member has any of the log.
 constexpr Duration kPollTimeout = 3s;
@@ -31,6 +35,13 @@ LsnRanges parse_valid_ranges(const LogRangeList& list) { return parse_ranges(lis
 LsnRanges list_damaged_log(const Holder& holder) {
   LsnRanges ranges = parse_valid_ranges(holder.offer.value().unrepairable_log());
   std::erase_if(ranges, [](LsnRange range) { return range.end - range.begin == 1; });
+  return ranges;
+}
+
+// Returns the damaged log of `holder` that is copied only once every member has answered.
+LsnRanges list_lost_log(const Holder& holder) {
+  LsnRanges ranges = list_damaged_log(holder);
+  std::erase_if(ranges, [](LsnRange range) { return range.end - range.begin <= kMaxEarlyDamageBytes; });
   return ranges;
 }
 
@@ -167,6 +178,8 @@ void PayloadBackfill::poll_holder(Holder& holder) {
 // Returns the needed log that no member offers, although a complete one has passed it, or every member has.
 std::optional<PayloadBackfill::TrimmedLog> PayloadBackfill::find_trimmed_log() {
   LsnRanges ranges = needed_log_;
+  LsnRanges unavailable_log = needed_log_;
+  bool have_all_answered = true;
   const Holder* complete_holder = nullptr;
   bool have_all_passed = true;
   for (const Holder* holder : list_holders()) {
@@ -174,10 +187,14 @@ std::optional<PayloadBackfill::TrimmedLog> PayloadBackfill::find_trimmed_log() {
     const bool has_passed = holder->offer && !holder->offer->lacks_intact_store() && is_active() &&
                             Lsn{holder->offer->end_lsn()} >= missing_log_.back().end;
     have_all_passed &= has_passed;
-    if (holder->offer) ranges = subtract_ranges(ranges, holder->log_ranges);
+    have_all_answered &= holder->offer.has_value();
+    if (!holder->offer) continue;
+    ranges = subtract_ranges(ranges, holder->log_ranges);
+    unavailable_log =
+        subtract_ranges(unavailable_log, subtract_ranges(holder->log_ranges, list_lost_log(*holder)));
     if (complete_holder == nullptr && has_passed && !holder->offer->has_backfill()) complete_holder = holder;
   }
-  is_offered_ = ranges != needed_log_;
+  is_offered_ = (have_all_answered ? ranges : unavailable_log) != needed_log_;
   if (ranges.empty()) return std::nullopt;
   if (complete_holder != nullptr)
     return TrimmedLog{complete_holder->peer.name(), Lsn{complete_holder->offer.value().end_lsn()}, ranges};
@@ -222,6 +239,8 @@ void PayloadBackfill::start_downloads() {
     return holder->peer.site() == holders_.get_sources().own_site && holder->peer.name() < own_name_ &&
            peer != peer_progress_.end() && peer->second.has_stalled;
   });
+  const bool have_all_answered =
+      std::ranges::all_of(list_holders(), [](const Holder* holder) { return holder->offer.has_value(); });
   LsnRanges intact_log;
   // A frame that no member has intact is copied as it is, because its other payloads are still readable.
   for (const bool is_damaged : {false, true}) {
@@ -232,6 +251,7 @@ void PayloadBackfill::start_downloads() {
       LsnRanges ranges = is_damaged
                              ? subtract_ranges(damaged_log, intact_log)
                              : subtract_ranges(parse_valid_ranges(holder->offer->segments()), damaged_log);
+      if (!have_all_answered) ranges = subtract_ranges(ranges, list_lost_log(*holder));
       ranges = subtract_ranges(intersect_ranges(ranges, missing_log_), fetcher_.list_segment_downloads());
       if (holder->peer.site() != holders_.get_sources().own_site) ranges = subtract_ranges(ranges, site_log);
       if (!has_stalled_relay) std::ranges::reverse(ranges);

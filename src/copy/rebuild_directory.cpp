@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/system.h"
 #include "copy/copy_check.h"
 #include "copy/copy_directory.h"
 #include "copy/damaged_frames.h"
 #include "copy/missing_log.h"
 #include "log/segment_file.h"
 #include "log/segments/log_directory.h"
+#include "store/model/log_deletion.h"
+#include "store/rocksdb/file_verification.h"
 
 namespace sitelog::replication {
 namespace {
@@ -16,6 +19,7 @@ using std::filesystem::path;
 
 constexpr std::string_view kCommittedName = "rebuilt";
 constexpr std::string_view kDiscardedName = "rebuild-discarded";
+constexpr std::string_view kKeepMarkerName = "has-last-payloads";  // In `replaced/`.
 
 // Does nothing if `old_path` does not exist.
 Result<> move_directory(env::FileSystem& file_system, const path& old_path, const path& new_path) {
@@ -93,6 +97,51 @@ Result<> prepare_installation(const CopyDisk& disk, const path& copy_directory, 
   return merge_segments(disk.file_system, progress->manifest(), copy_directory, data_directory / "log");
 }
 
+// Whether the old store can have payloads for which the new one relies on the archive. Otherwise: the archive
+// is lost, the members with payloads in the log have trimmed them, and a rebuild deletes the last blob files.
+Result<bool> may_hold_last_payloads(const CopyDisk& disk, const path& data_directory) {
+  if (!store::may_have_payload_files(disk.file_system, data_directory / "store")) return false;
+  const path copy_directory = data_directory / kCommittedName;
+  const Result<store::StorageState> state = disk.inspect_store(copy_directory / "store");
+  SITELOG_RETURN_IF_ERROR(state);
+  const Result<bool> has_new_log = disk.file_system.has_file(copy_directory / "log");
+  SITELOG_RETURN_IF_ERROR(has_new_log);
+  const auto segments =
+      list_named_ranges(disk.file_system, (*has_new_log ? copy_directory : data_directory) / "log");
+  SITELOG_RETURN_IF_ERROR(segments);
+  const LsnRanges uncopied_log = store::list_undeletable_log(*state, {.copied_log = *segments});
+  return overlaps_range(intersect_ranges(uncopied_log, state->archive.ranges),
+                        {state->payload_expiry_lsn, Lsn::max()});
+}
+
+// Deletes `replaced/`, unless it is marked.
+Result<> remove_replaced_data(env::FileSystem& file_system, const path& data_directory) {
+  const path replaced_path = data_directory / kReplacedName;
+  const Result<bool> is_marked = file_system.has_file(replaced_path / kKeepMarkerName);
+  SITELOG_RETURN_IF_ERROR(is_marked);
+  if (!*is_marked) return file_system.remove_directory(replaced_path);
+  const path aside_path = data_directory / fmt::format("aside-{}", get_unix_time_ms());
+  spdlog::warn(
+      "moving the old store to {}, because the new one has some of its payloads only in the archive; "
+      "delete it once `sitelog archive verify` passes",
+      aside_path.native());
+  SITELOG_RETURN_IF_ERROR(file_system.create_directory(aside_path));
+  return move_directory(file_system, replaced_path, aside_path / kReplacedName);
+}
+
+// Creates an empty `replaced/` for the old store and log.
+Result<> create_replaced_directory(const CopyDisk& disk, const path& data_directory) {
+  const Result<bool> should_mark = may_hold_last_payloads(disk, data_directory);
+  SITELOG_RETURN_IF_ERROR(should_mark);
+  const path replaced_path = data_directory / kReplacedName;
+  SITELOG_RETURN_IF_ERROR(remove_replaced_data(disk.file_system, data_directory));
+  SITELOG_RETURN_IF_ERROR(disk.file_system.create_directory(replaced_path));
+  if (!*should_mark) return {};
+  SITELOG_RETURN_IF_ERROR(disk.file_system.open_file(replaced_path / kKeepMarkerName, env::OpenMode::kCreate,
+                                                     env::Caching::kBuffered));
+  return disk.file_system.sync_directory(replaced_path);
+}
+
 // An interrupted installation can already have moved the old store.
 Result<> abandon_installation(env::FileSystem& file_system, const path& data_directory, bool has_old_store) {
   if (!has_old_store) {
@@ -131,9 +180,9 @@ bool discard_rebuild(env::FileSystem& file_system, const path& data_directory) {
 }
 
 void remove_discarded_data(env::FileSystem& file_system, const path& data_directory) {
-  for (const std::string_view name : {kDiscardedName, kReplacedName}) {
-    if (const Result<> removed = file_system.remove_directory(data_directory / name); !removed)
-      spdlog::warn("{}", removed.error().message);
+  for (const Result<>& removed : {file_system.remove_directory(data_directory / kDiscardedName),
+                                  remove_replaced_data(file_system, data_directory)}) {
+    if (!removed) spdlog::warn("{}", removed.error().message);
   }
 }
 
@@ -159,15 +208,18 @@ Result<Lsn> install_rebuilt_data(const CopyDisk& disk, const path& data_director
       return abandon_installation(file_system, data_directory, *has_old_store).map([] { return Lsn{}; });
     }
   }
-  if (*is_store_pending && *has_old_store)
-    SITELOG_RETURN_IF_ERROR(file_system.remove_directory(replaced_path));
-  SITELOG_RETURN_IF_ERROR(file_system.create_directory(replaced_path));
+  SITELOG_RETURN_IF_ERROR(*is_store_pending && *has_old_store
+                              ? create_replaced_directory(disk, data_directory)
+                              : file_system.create_directory(replaced_path));
   SITELOG_RETURN_IF_ERROR(install_directory(file_system, data_directory, "store"));
   const Result<bool> has_new_log = install_directory(file_system, data_directory, "log");
   SITELOG_RETURN_IF_ERROR(has_new_log);
+  // An interrupted call can have moved the log.
+  const Result<CopyProgress> progress = read_progress(file_system, committed_path);
+  const bool was_log_replaced = progress ? !progress->keeps_log() : *has_new_log;
   SITELOG_RETURN_IF_ERROR(file_system.remove_directory(committed_path));
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(data_directory));
-  spdlog::info("replaced the {} by a verified copy", *has_new_log ? "log and the store" : "store");
+  spdlog::info("replaced the {} by a verified copy", was_log_replaced ? "log and the store" : "store");
   if (!*has_new_log) return Lsn{};
   return log::list_segment_names(file_system, data_directory / "log").map([](const auto& names) {
     return names.empty() ? Lsn{} : names.back().start_lsn;

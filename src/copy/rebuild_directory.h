@@ -16,7 +16,8 @@ bool commit_rebuild(env::FileSystem& file_system, const std::filesystem::path& d
 
 // Renames a copy that no Copier uses, which is quick. Returns false if it must be repeated.
 bool discard_rebuild(env::FileSystem& file_system, const std::filesystem::path& data_directory);
-// Deletes what discard_rebuild and install_rebuilt_data renamed. Blocks. Call it once the node's data is
+// Deletes what discard_rebuild and install_rebuilt_data renamed, or moves an old store that can have the last
+// copy of payloads to `aside-<time>/`. Blocks. Call it once the node's data is
 // open.
 void remove_discarded_data(env::FileSystem& file_system, const std::filesystem::path& data_directory);
 

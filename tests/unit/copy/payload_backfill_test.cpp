@@ -66,6 +66,12 @@ TEST_F(PayloadBackfillTest, SegmentThatEveryHolderHasLostArrivesAsDamage) {
     get_or_throw(hosts_[index].file_system.remove_file(segment.path));
     hosts_[index].state.unrepairable_log = {{segment.start_lsn, segment.end_lsn}};
   }
+  hosts_[2].state.is_on_history = false;  // Until it answers, it may have the last copy.
+  scheduler_.run_for(5s);
+  EXPECT_THAT(backfill_.value().get_missing_payloads(),
+              ElementsAre(LsnRange{segment.start_lsn, segment.end_lsn}));
+  EXPECT_EQ(backfill_.value().describe_blocker(), "no reachable member has them");
+  hosts_[2].state.is_on_history = true;
   scheduler_.run_for(5s);
   EXPECT_FALSE(backfill_.value().is_active());
   EXPECT_THAT(get_log().take_damage_reports(), ElementsAre(segment.start_lsn));

@@ -103,6 +103,13 @@ class RebuildDirectoryTest : public testing::Test {
     return indexes;
   }
 
+  std::optional<path> find_aside_path() {
+    for (const std::string& name : get_or_throw(file_system_.list_directory("/data"))) {
+      if (name.starts_with("aside-")) return path("/data") / name;
+    }
+    return std::nullopt;
+  }
+
   std::size_t count_files(std::string_view suffix) {
     return static_cast<std::size_t>(
         std::ranges::count_if(get_or_throw(file_system_.list_directory("/data/log")),
@@ -179,6 +186,25 @@ TEST_F(RebuildDirectoryTest, OldStoreSuppliesThePayloadsOfADamagedFrame) {
   write_file(copy_.path / file_path, std::string(kFrameBytes, '\0'));
   rebuild_node();
   EXPECT_EQ(get_or_throw(log_->read_bytes(payload.address, payload.bytes.size())).get_view(), payload.bytes);
+}
+
+TEST_F(RebuildDirectoryTest, OldBlobFilesAreKeptIfTheNewStoreReliesOnTheArchive) {
+  write_file("/data/store/1.blob", "payloads");
+  state_.archive = {std::exchange(state_.log_payload_ranges, {}), state_.position.lsn};
+  copy_.progress.mutable_manifest()->clear_deferred_log();
+  rebuild_node();
+  EXPECT_FALSE(has_file("/data/replaced"));
+  EXPECT_TRUE(has_file(find_aside_path().value() / "replaced/store/1.blob"));
+}
+
+TEST_F(RebuildDirectoryTest, OldBlobFilesAreDeletedIfTheNewLogHasTheArchivedRange) {
+  write_file("/data/store/1.blob", "payloads");
+  state_.log_payload_ranges.clear();
+  state_.archive = {{get_frame_range(0, kOldFrameCount)}, state_.position.lsn};
+  copy_.progress.mutable_manifest()->clear_deferred_log();
+  rebuild_node();
+  EXPECT_FALSE(has_file("/data/replaced"));
+  EXPECT_EQ(find_aside_path(), std::nullopt);
 }
 
 TEST_F(RebuildDirectoryTest, DamagedProgressFileKeepsTheLog) {

@@ -9,9 +9,10 @@
 the repetition read.
 
 **Fix.** `Request::get_transaction_position` returns the newest record that decided one of the transaction's ids, on
-direct connections too. A later payload expiry no longer replaces it. See the decision on
-[resends](../decisions/invisible-resends.md).
+direct connections too. If the reply shows a later payload expiry, the position still covers that. A first version
+dropped this exception, and a model-labelled review found that it brought [an earlier
+bug](position-misses-expiry-in-log-read.md) back. See the decision on [resends](../decisions/invisible-resends.md).
 
 **Test.** `RepeatedTransactionHasTheReplyOfItsFirstExecution`.
 
-**Cost.** To cover a payload expiry that the transaction's reply shows, a client sends `POSITION` after `EXEC`.
+**Cost.** None.

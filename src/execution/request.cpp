@@ -125,11 +125,12 @@ void Request::restore_result() {
   reply.clear();
 }
 
-// A repetition reads later versions too, such as the last change of an account that it created.
+// A repetition reads later versions too, such as the last change of an account that it created. Payloads are
+// loaded after the commit, so a reply can show an expiry that is later than the record.
 Position Request::get_transaction_position(Position session_position) const {
-  if (is_logged) return position;
+  if (is_logged) return std::max(position, expiry_position);
   if (!is_immutable) return session_position;
-  Position deciding_position;
+  Position deciding_position = expiry_position;
   for (const Step& step : steps) deciding_position = std::max(deciding_position, step.reply.position);
   return deciding_position;
 }

@@ -43,6 +43,7 @@ void NodeLinks::add_member(std::string_view address) {
       return;
     if (node == nodes_.end()) node = nodes_.emplace(nodes_.end());
     *node = {std::string(address)};
+    routes_.await_node(static_cast<std::uint32_t>(node - nodes_.begin()));
   }
   node->is_member = true;
 }

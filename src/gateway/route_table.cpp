@@ -52,6 +52,12 @@ void RouteTable::set_status(std::uint32_t node_index, const link::Status& status
   select_nodes();
 }
 
+void RouteTable::await_node(std::uint32_t node_index) {
+  if (node_index >= nodes_.size()) nodes_.resize(node_index + 1);
+  nodes_[node_index].awaited_interval_count = kAwaitedIntervalCount;
+  select_nodes();
+}
+
 void RouteTable::remove_node(std::uint32_t node_index) {
   if (get_status(node_index) == nullptr) return;
   nodes_[node_index] = {.awaited_interval_count = kAwaitedIntervalCount};

@@ -38,6 +38,8 @@ class RouteTable {
   // Ignores a status that is older than one that another link has delivered.
   void set_status(std::uint32_t node_index, const link::Status& status,
                   FeatureLevel level = FeatureLevel::kInitial);
+  // The node has not reported yet. See is_search_exhausted.
+  void await_node(std::uint32_t node_index);
   void remove_node(std::uint32_t node_index);
   void record_round_trip(std::uint32_t node_index, Duration round_trip);
   // Call it at intervals in which every node reports. A standby that has not reached the position that the
@@ -56,8 +58,8 @@ class RouteTable {
   bool is_deposed(std::uint32_t node_index) const;
   // These two are for an operation that tries one node after another. Returns those that can be asked now.
   std::uint64_t get_candidate_mask(const Operation& operation) const;
-  // True if every node lacks its cursor or log. A node that was lost or stopped being current in the last
-  // kAwaitedIntervalCount calls of measure_lag counts too, because it may return.
+  // True if every node lacks its cursor or log. A node that was added, lost or stopped being current in the
+  // last kAwaitedIntervalCount calls of measure_lag counts too, because it may return.
   bool is_search_exhausted(const Operation& operation) const {
     return ((get_candidate_mask(operation) | awaited_mask_) & ~operation.lacking_node_mask) == 0;
   }

@@ -26,7 +26,8 @@ class NodeLinksTest : public testing::Test, private LinkTransport {
   }
 
   void receive_status(link::Lane lane) {
-    receive_message(lane, link::Status{.ping_number = 1, .cluster_id = 7, .epoch = Epoch{1}, .is_primary = 1});
+    receive_message(lane,
+                    link::Status{.ping_number = 1, .cluster_id = 7, .epoch = Epoch{1}, .is_primary = 1});
   }
 
   FeatureLevel get_level() const { return links_.get_routes().select_route({}, 0).value().level; }
@@ -63,6 +64,15 @@ TEST_F(NodeLinksTest, LevelLastsAsLongAsTheLinksThatAnnouncedIt) {
   open_links();
   receive_status(link::Lane::kWrite);
   EXPECT_EQ(get_level(), FeatureLevel::kInitial);
+}
+
+TEST_F(NodeLinksTest, NewMemberMayHaveTheCursor) {
+  open_links();
+  receive_status(link::Lane::kWrite);
+  const Operation scan{.target = Operation::Target::kScanNode, .lacking_node_mask = 1};
+  EXPECT_TRUE(links_.get_routes().is_search_exhausted(scan));
+  links_.set_members({"127.0.0.1:1", "127.0.0.1:2"});
+  EXPECT_FALSE(links_.get_routes().is_search_exhausted(scan));
 }
 
 TEST_F(NodeLinksTest, SilentBulkLinkIsClosedInTimeForAResend) {

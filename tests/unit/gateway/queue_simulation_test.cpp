@@ -30,14 +30,14 @@ class QueueSimulation final : private QueueHost {
       : random_(seed), options_(options), cluster_(random_, options.guards, options.level) {
     for (std::uint32_t index = 0; index < kClientCount; ++index)
       clients_.push_back({ClientQueue(*this, index)});
+    for (std::uint32_t index = 0; index < ModelCluster::kNodeCount; ++index) routes_.await_node(index);
   }
 
   // Returns the first violation, or an empty string.
   std::string run() {
     for (int step = 0; step < kFaultyStepCount; ++step) {
       inject_fault();
-      // Until a node has reported, the gateway cannot know that it may have a cursor or a log.
-      if (draw_chance(100) && has_every_node_reported()) add_operations(clients_[random_() % kClientCount]);
+      if (draw_chance(100)) add_operations(clients_[random_() % kClientCount]);
       run_step(/*has_faults=*/true);
     }
     for (const std::uint64_t connection_id : abandoned_ids_)
@@ -89,12 +89,6 @@ class QueueSimulation final : private QueueHost {
   std::uint32_t draw_node() { return static_cast<std::uint32_t>(random_() % ModelCluster::kNodeCount); }
   bool is_idle() const {
     return std::ranges::all_of(clients_, [](const Client& client) { return client.queue.is_empty(); });
-  }
-
-  bool has_every_node_reported() {
-    for (std::uint32_t index = 0; index < ModelCluster::kNodeCount; ++index)
-      if (routes_.get_status(index) != nullptr) reported_indexes_.insert(index);
-    return reported_indexes_.size() == ModelCluster::kNodeCount;
   }
 
   void add_operations(Client& client) {
@@ -239,7 +233,6 @@ class QueueSimulation final : private QueueHost {
   GatewayMetrics counters_;
   std::array<std::vector<OpenLink>, ModelCluster::kNodeCount> links_;
   std::vector<std::uint64_t> abandoned_ids_;
-  std::set<std::uint32_t> reported_indexes_;
   std::deque<Client> clients_;
   std::uint64_t last_number_ = 0;
   std::set<std::string> outcomes_;

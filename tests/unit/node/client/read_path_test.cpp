@@ -428,19 +428,17 @@ TEST_F(ReadPathTest, PositionCoversTheExpiryThatLogReadReported) {
               ElementsAre(HasSubstr("key"), key_position, HasSubstr("payload_expired 1"), expiry_position));
 }
 
-TEST_F(ReadPathTest, PositionAfterMultiCoversAnExpiryThatOvertookItsReply) {
+TEST_F(ReadPathTest, PositionInsideMultiCoversAnExpiryThatOvertookItsReply) {
   client_.call("TRANSFER t1 a b 1 document");
   node_.hold_commits();
   client_.send_lines({"MULTI", "SET key 1", "TRANSFER.GET t1", "POSITION", "EXEC"});
   node_.wait_for_records(2);
-  const std::string transaction_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
   node_.expire_payloads();
   node_.wait_for_records(3);
   node_.commit_log();
   const std::string expiry_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
   EXPECT_THAT(client_.receive_replies(5).back(),
-              testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(transaction_position + "]")));
-  EXPECT_EQ(client_.call("POSITION"), expiry_position);
+              testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(expiry_position + "]")));
 }
 
 TEST_F(ReadPathTest, DelayedScanRequestLeavesLaterCursorsValid) {

@@ -36,7 +36,7 @@ def released_cluster(stopped_cluster, release):
                    check=True)
     expected = json.loads((directory / "expected.json").read_text())
     for reply in expected["contents"]:
-        if reply[0] == "balance":
+        if reply[0] == "balance" and "version" not in reply:
             reply += ["version", 0, "reserved", 0]  # No release before 0.4.0 has these fields.
     for path in (stopped_cluster.config_path, *directory.glob("run/*.json")):
         path.write_text(path.read_text().replace(expected["directory"], str(directory)))
@@ -67,7 +67,7 @@ def assert_contents(cluster, expected):
     assert get_error_code(connection.run_command(*retry, "another payload")) == "CONFLICT"
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_upgrades_in_place_and_restores_the_backup(released_cluster):
     cluster, expected = released_cluster
     cluster.run_cluster_command("up")
@@ -101,7 +101,7 @@ def test_upgrade_keeps_a_write_that_only_quarantined_segments_hold(released_clus
         cluster.verify_log_files(name)
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_backup_after_the_upgrade_continues_the_old_ones(released_cluster):
     cluster, expected = released_cluster
     cluster.run_cluster_command("up")

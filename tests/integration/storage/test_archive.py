@@ -1,8 +1,8 @@
 """The log is archived to a directory in each site, trimmed, and read back. The simulator has more faults."""
 
-import shutil
 
 from ..support.cluster import MAIN_NODES, NODES
+from ..support.directories import remove_directory_in_use
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, parse_map
 from ..support.storage import (SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, flip_bit, get_lsn,
@@ -75,7 +75,7 @@ def test_trimmed_log_stays_readable_through_faults_of_the_archives(make_cluster)
     wait_until_archived(cluster, new_positions)
 
     # An emptied location is filled from the other, which alone answers once its copy is altered.
-    shutil.rmtree(archive_directory / "main")
+    remove_directory_in_use(archive_directory / "main")
     (archive_directory / "main").mkdir()
     wait_until(lambda: [path.read_bytes() for path in list_log_objects(cluster, "main")]
                == [path.read_bytes() for path in list_log_objects(cluster, "dr")], "main is filled")
@@ -105,7 +105,7 @@ def test_operator_changes_the_rule_stops_and_starts(make_cluster):
     assert "no archive is in site" in cluster.run_admin_command("archive", "set-rule", "--only-site", "moon",
                                                                 check=False).stderr
 
-    shutil.rmtree(cluster.directory / "archive" / "dr")
+    remove_directory_in_use(cluster.directory / "archive" / "dr")
     cluster.run_admin_command("archive", "set-rule", "--only-site", "main")
     wait_until_archived(cluster, write_transfers(cluster.connect_primary(), "weak", mebibytes=1))
     assert "WEAKENED" in cluster.run_admin_command("status").stdout

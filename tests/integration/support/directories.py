@@ -14,6 +14,11 @@ def swap_paths(first, second):
     temporary.rename(second)
 
 
+def remove_directory_in_use(directory):
+    """Renames it first, because rmtree fails if a running process creates a file in it meanwhile."""
+    shutil.rmtree(directory.rename(directory.with_name(f"{directory.name}.removed")))
+
+
 def restore_files_in_place(snapshot_directory, directory):
     """Keeps the inode of each file that is in `snapshot_directory`, as a block-level rollback does."""
     for path in list(directory.rglob("*")):

@@ -22,22 +22,24 @@ def get_upgrade_status(cluster, binary=NEW_BINARY):
         return cluster.run_json_command("upgrade", "status")
 
 
-def get_releases(cluster):
-    return {process["name"]: process["release"] for process in get_upgrade_status(cluster)["processes"]}
+def get_releases(cluster, status_binary=NEW_BINARY):
+    processes = get_upgrade_status(cluster, status_binary)["processes"]
+    return {process["name"]: process["release"] for process in processes}
 
 
-def start_release(cluster, binary, name):
+def start_release(cluster, binary, name, status_binary=NEW_BINARY):
     with cluster.use_binary(binary):
         cluster.start_processes(name)
     release = get_release(binary)
     listed_name = cluster.get_address(name) if name == "gateway" else name
-    wait_until(lambda: get_releases(cluster).get(listed_name) == release, f"{name} runs {release}")
+    wait_until(lambda: get_releases(cluster, status_binary).get(listed_name) == release,
+               f"{name} runs {release}")
     cluster.wait_until_healthy()
 
 
-def replace_process(cluster, binary, name):
+def replace_process(cluster, binary, name, status_binary=NEW_BINARY):
     cluster.run_cluster_command("terminate", name)
-    start_release(cluster, binary, name)
+    start_release(cluster, binary, name, status_binary)
 
 
 class GatewayLoad(Load):

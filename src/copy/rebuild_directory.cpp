@@ -131,9 +131,13 @@ Result<> remove_replaced_data(env::FileSystem& file_system, const path& data_dir
 
 // Creates an empty `replaced/` for the old store and log.
 Result<> create_replaced_directory(const CopyDisk& disk, const path& data_directory) {
-  const Result<bool> should_mark = may_hold_last_payloads(disk, data_directory);
-  SITELOG_RETURN_IF_ERROR(should_mark);
   const path replaced_path = data_directory / kReplacedName;
+  const Result<bool> is_marked = disk.file_system.has_file(replaced_path / kKeepMarkerName);
+  const Result<bool> has_store = disk.file_system.has_file(replaced_path / "store");
+  const Result<bool> should_mark = may_hold_last_payloads(disk, data_directory);
+  for (const Result<bool>& result : {is_marked, has_store, should_mark}) SITELOG_RETURN_IF_ERROR(result);
+  // A crash has interrupted the move of the old store, which on a volume goes file by file.
+  if (*is_marked && !*has_store) return {};
   SITELOG_RETURN_IF_ERROR(remove_replaced_data(disk.file_system, data_directory));
   SITELOG_RETURN_IF_ERROR(disk.file_system.create_directory(replaced_path));
   if (!*should_mark) return {};

@@ -61,6 +61,16 @@ class PayloadBackfillTest : public StandardClusterTest {
     ASSERT_GT(std::min(get_missing_bytes("dr1"), get_missing_bytes("dr2")), kOldLogBytes / 2);
   }
 
+  // The nodes of main start again once dr has taken over.
+  void destroy_main_except_main4() {
+    for (const char* name : {"main1", "main2", "main3"}) kill_processes(name);
+    for (const char* name : {"main1", "main2", "main3"}) wipe_nodes(name);
+    get_cluster().start_load();
+    ASSERT_TRUE(wait_for_confirmation(60s));
+    get_cluster().stop_load();
+    start_processes("main");
+  }
+
   void start_backfill() {
     start_cluster();
     ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
@@ -184,12 +194,7 @@ TEST_P(PayloadBackfillTest, RebuildOfTheLastCompleteNodeKeepsItsPayloads) {
   kill_processes("main4");
   ASSERT_NO_FATAL_FAILURE(write_log(kOldLogBytes));
   ASSERT_NO_FATAL_FAILURE(return_empty_site());
-  for (const char* name : {"main1", "main2", "main3"}) kill_processes(name);
-  for (const char* name : {"main1", "main2", "main3"}) wipe_nodes(name);
-  get_cluster().start_load();
-  ASSERT_TRUE(wait_for_confirmation(60s));
-  get_cluster().stop_load();
-  start_processes("main");
+  ASSERT_NO_FATAL_FAILURE(destroy_main_except_main4());
   ASSERT_TRUE(wait_until(60s, [&] { return world_.statistics.rebuild_count == 6; }));
   set_copy_interval("all", 1ms);
   ASSERT_TRUE(wait_until(120s, [&] { return have_replicas_converged(world_, get_cluster()); }));
@@ -224,12 +229,7 @@ TEST_P(PayloadBackfillTest, NodeThatOnceUsedBlobFilesTakesNoIncompleteStore) {
   ASSERT_TRUE(
       wait_until(60s, [&] { return world_.statistics.rebuild_count == 2 && get_voter_count() == 4; }));
   ASSERT_GT(get_missing_bytes("dr1"), kOldLogBytes);
-  for (const char* name : {"main1", "main2", "main3"}) kill_processes(name);
-  for (const char* name : {"main1", "main2", "main3"}) wipe_nodes(name);
-  get_cluster().start_load();
-  ASSERT_TRUE(wait_for_confirmation(60s));
-  get_cluster().stop_load();
-  start_processes("main");
+  ASSERT_NO_FATAL_FAILURE(destroy_main_except_main4());
   set_copy_interval("all", 1ms);
   ASSERT_TRUE(wait_until(60s, [&] { return world_.statistics.rebuild_count >= 5; }));
   run_for(30s);

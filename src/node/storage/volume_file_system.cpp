@@ -184,6 +184,7 @@ Result<> VolumeFileSystem::rename_directory(const fs::path& old_path, const fs::
     const Result<bool> exists = base_.has_file(replaced_path);
     SITELOG_RETURN_IF_ERROR(exists);
     if (!*exists) continue;
+    SITELOG_RETURN_IF_ERROR(base_.create_directory(volume / new_path.parent_path().filename()));
     SITELOG_RETURN_IF_ERROR(base_.rename_directory(
         replaced_path, volume / new_path.parent_path().filename() / replication::kReplacedName));
   }

@@ -76,6 +76,13 @@ TEST_F(VolumeFileSystemTest, InstallsACopyThatIsNotOnTheVolume) {
   install_copy();
 }
 
+TEST_F(VolumeFileSystemTest, MovesReplacedFilesAsideOnTheirVolume) {
+  get_or_throw(file_system_->rename_directory(data_ / "log", data_ / "replaced/log"));
+  get_or_throw(file_system_->create_directory(data_ / "aside-1"));
+  get_or_throw(file_system_->rename_directory(data_ / "replaced", data_ / "aside-1/replaced"));
+  EXPECT_THAT(list_names(volume_ / "aside-1/replaced"), UnorderedElementsAre("old-1", "old-2"));
+}
+
 TEST_F(VolumeFileSystemTest, RemovesACopyWhoseLinkIsGone) {
   get_or_throw(file_system_->create_directory(data_ / "rebuild/log"));
   fs::remove_all(data_ / "rebuild");

@@ -1,5 +1,7 @@
 #include "execution/reservation_expirer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/mutation.h"
 #include "base/prefetch.h"
 #include "ledger/execute.h"
@@ -42,17 +44,27 @@ void ReservationExpirer::Batch::load_reservations(const store::Database& databas
         }
         return !next_name;
       });
-  has_failed = !scanned_lsn;
-  if (has_failed) return;
-  applied_lsn = *scanned_lsn;
+  status = scanned_lsn.map([this](Lsn lsn) { applied_lsn = lsn; });
+  if (!status) return;
   std::vector<ledger::Command*> unresolved_commands;
   commands.reserve(ids.size());
   for (const std::string& id : ids)
     unresolved_commands.push_back(&commands.emplace_back(ledger::make_expiry_command(id)));
   ledger::resolve_accounts(database, unresolved_commands, store::IoMode::kBlocking);
   for (const ledger::Command& command : commands) command.add_keys(keys);
-  has_failed =
-      !commands.empty() && database.prefetch(keys, store::IoMode::kBlocking) != store::LoadStatus::kLoaded;
+  if (commands.empty()) return;
+  status = database.prefetch(keys, store::IoMode::kBlocking).and_then([](store::LoadStatus load) -> Result<> {
+    if (load == store::LoadStatus::kLoaded) return {};
+    return make_error("the rows of one batch exceed {} bytes", store::ReadSet::kMaxValueByteCount);
+  });
+  if (!status) commands.clear();
+}
+
+void ReservationExpirer::record_failure(const std::string& message) {
+  pass_->covers_mark = false;
+  pass_->has_failed = true;
+  if (!std::exchange(is_failure_logged_, true))
+    spdlog::error("cannot expire a due reservation, so its funds stay reserved: {}", message);
 }
 
 std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::start_pass(
@@ -68,23 +80,23 @@ std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::start_pass(
 std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::execute_batch(
     Batch& batch, store::Transaction& transaction, std::int64_t log_time_us,
     const std::function<void()>& commit_transaction) {
-  if (batch.has_failed) {
-    abandon_pass();
-    return nullptr;
-  }
+  if (!batch.status) record_failure(batch.status.error().message);
   // Otherwise: a reservation is due before its row is applied, and later passes start beyond its deadline.
   if (batch.applied_lsn < pending_mark_->lsn && !is_mutated("skip_unapplied_deadline"))
     pass_->covers_mark = false;
-  hint_batch(batch, transaction);
+  if (batch.status) hint_batch(batch, transaction);
   store::ReadSet::Index key_index = 0;
   for (ledger::Command& command : batch.commands) {
     const store::ReadSet::Index first_index = std::exchange(key_index, key_index + command.get_key_count());
-    const bool is_stale = !ledger::execute_command(command, batch.keys, first_index, transaction,
-                                                   store::ReadSet::kMaxValueByteCount, log_time_us);
-    if (is_stale) {
+    const std::optional<ledger::Reply> reply = ledger::execute_command(
+        command, batch.keys, first_index, transaction, store::ReadSet::kMaxValueByteCount, log_time_us);
+    if (!reply) {
       pass_->covers_mark = false;
     } else if (transaction.has_writes()) {
       commit_transaction();
+    } else if (const Error* error = std::get_if<Error>(&reply->value);
+               error != nullptr && reply->effect != ledger::Effect::kImmutable) {
+      record_failure(error->message);  // An immutable error says that the reservation has ended otherwise.
     }
     transaction.abort();
   }
@@ -93,6 +105,7 @@ std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::execute_batch(
     first_deadline_ms_ = pending_mark_->time_ms + 1;
     pending_mark_ = pass_->start_mark;
   }
+  is_failure_logged_ = pass_->has_failed;
   pass_.reset();
   return nullptr;
 }

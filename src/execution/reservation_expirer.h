@@ -27,7 +27,7 @@ class ReservationExpirer {
     std::string start_name;
     std::string end_name;
     // The members below are the result.
-    bool has_failed = false;
+    Result<> status;  // After an error, `commands` is empty.
     Lsn applied_lsn;  // Of the scanned rows.
     std::optional<std::string> next_name;
     std::vector<std::string> ids;
@@ -55,11 +55,16 @@ class ReservationExpirer {
   struct Pass {
     LogMark start_mark;
     bool covers_mark = true;  // It has ended every reservation that `pending_mark_` describes, so far.
+    bool has_failed = false;
   };
+
+  // The next pass repeats the failed work, and this one continues.
+  void record_failure(const std::string& message);
 
   std::int64_t first_deadline_ms_ = 0;
   std::optional<LogMark> pending_mark_;
   std::optional<Pass> pass_;
+  bool is_failure_logged_ = false;  // Since the last pass without a failure.
 };
 
 }  // namespace sitelog::execution

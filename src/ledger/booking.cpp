@@ -12,12 +12,12 @@ Result<> Booking::load_accounts() {
 }
 
 Outcome Booking::book_leg(const IndexedLeg& leg, std::uint32_t leg_index, bool is_reservation) {
-  const Outcome outcome = check_leg(leg);
+  const Outcome outcome = check_leg(leg, is_reservation);
   if (outcome != Outcome::kCommitted) return outcome;
   return is_reservation ? reserve_money(leg) : move_money(leg, leg_index);
 }
 
-Outcome Booking::check_leg(const IndexedLeg& leg) const {
+Outcome Booking::check_leg(const IndexedLeg& leg, bool is_reservation) const {
   const std::optional<Account>& debit = get_account(leg.debit_key_index);
   const std::optional<Account>& credit = get_account(leg.credit_key_index);
   if (!debit) return Outcome::kUnknownDebitAccount;
@@ -25,6 +25,8 @@ Outcome Booking::check_leg(const IndexedLeg& leg) const {
   if (debit->currency != credit->currency) return Outcome::kCurrencyMismatch;
   if (debit->is_debit_blocked && !is_forced_) return Outcome::kDebitBlocked;
   if (credit->is_credit_blocked && !is_forced_) return Outcome::kCreditBlocked;
+  // A leg from an account to itself needs no funds, unless it holds them until a settlement.
+  if (leg.debit_key_index == leg.credit_key_index && !is_reservation) return Outcome::kCommitted;
   std::int64_t remaining_funds = 0;
   if (__builtin_sub_overflow(debit->balance - debit->reserved, leg.amount, &remaining_funds) ||
       remaining_funds < -debit->overdraft) {
@@ -38,8 +40,12 @@ Outcome Booking::move_money(const IndexedLeg& leg, std::uint32_t leg_index) {
       get_account(leg.credit_key_index)->balance > INT64_MAX - leg.amount) {
     return Outcome::kOverflow;
   }
-  add_amount(leg.debit_key_index, leg.credit_key_index, -leg.amount, leg_index);
-  add_amount(leg.credit_key_index, leg.debit_key_index, leg.amount, leg_index);
+  // Only a leg from an account to itself can underflow between its entries. Its credit then comes first.
+  const bool is_credit_first = leg.credit_key_index == leg.debit_key_index &&
+                               get_account(leg.debit_key_index)->balance < leg.amount - INT64_MAX;
+  const std::int64_t amount = is_credit_first ? -leg.amount : leg.amount;
+  add_amount(leg.debit_key_index, leg.credit_key_index, -amount, leg_index);
+  add_amount(leg.credit_key_index, leg.debit_key_index, amount, leg_index);
   return Outcome::kCommitted;
 }
 

@@ -59,7 +59,7 @@ class Booking {
   const std::optional<Account>& get_account(std::uint32_t key_index) const {
     return accounts_[key_index - first_index_];
   }
-  Outcome check_leg(const IndexedLeg& leg) const;
+  Outcome check_leg(const IndexedLeg& leg, bool is_reservation) const;
   Outcome reserve_money(const IndexedLeg& leg);
   void add_amount(std::uint32_t key_index, std::uint32_t counterparty_index, std::int64_t amount,
                   std::uint32_t leg_index);

@@ -70,6 +70,8 @@ Reply make_expired_reply(const Command& command, const Execution& execution) {
 Reply Execution::make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes,
                                 Effect effect, const std::optional<PayloadHash>& payload_hash) {
   const store::Version version = get_version(index);
+  // The applier can evict the row after the caller's load. The execution is then stale, and is repeated.
+  if (is_stale_) return {NullReply{}};
   auto reply = std::make_unique<RowReply>(RowReply{kind, std::string(*version.value), field_bytes});
   if (kind == RowReply::Kind::kOpenReservation) return {std::move(reply), effect, version.position};
   if (version.position != store::kPendingPosition) {

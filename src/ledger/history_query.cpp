@@ -202,11 +202,12 @@ Result<Position> answer_history_query(const store::Database& database, const His
   const auto loaded = decode_account_version(keys.get_key(index), keys.get_version(index));
   SITELOG_RETURN_IF_ERROR(loaded);
   const std::optional<Account>& account = *loaded;
-  if (!query.is_statement && (!account || query.until->lsn < account->creation_position.lsn)) {
+  // An answer for a position is final, so the account's later creation must not change it.
+  if (!account || (query.until && query.until->lsn < account->creation_position.lsn)) {
+    if (query.is_statement) return make_error("ERR unknown account {}", resp::quote_text(query.account));
     writer.write_null();
     return keys.get_position();
   }
-  if (!account) return make_error("ERR unknown account {}", resp::quote_text(query.account));
   if (!account->has_history)
     return make_error("ERR account has no history: {}", resp::quote_text(query.account));
 

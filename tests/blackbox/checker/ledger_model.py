@@ -184,6 +184,9 @@ class Execution:
                 return f"unknown account: {leg}debit account '{debit_id}'"
             if credit is None:
                 return f"unknown account: {leg}credit account '{credit_id}'"
+            if debit_id == credit_id and not is_reservation:
+                accounts["account", debit_id] = debit
+                continue
             if debit.balance - debit.reserved - amount < -debit.overdraft:
                 return f"insufficient funds: {leg}debit account '{debit_id}'"
             if is_reservation:

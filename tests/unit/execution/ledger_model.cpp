@@ -160,6 +160,7 @@ Words Ledger::finish_transaction() {
 std::string Ledger::read_statement(const Statement& statement) const {
   if (!accounts_.contains(statement.account)) return "-ERR unknown account";
   const Account& account = accounts_.at(statement.account);
+  if (statement.until && *statement.until < account.creation_position) return "-ERR unknown account";
   if (!account.history_start) return "-ERR";
   for (const auto& position : {statement.after, statement.until}) {
     if (position && *position < *account.history_start) return "-ERR";
@@ -297,7 +298,8 @@ std::string Ledger::check_legs(const Operation& operation, const std::vector<Leg
     if (debit.blocks_debits && !operation.is_forced) return format_reason("blocked", /*is_debit=*/true);
     if (credit.blocks_credits && !operation.is_forced) return format_reason("blocked", /*is_debit=*/false);
     changes[leg.debit] -= leg.amount;
-    if (debit.funds.balance - debit.funds.reserved + changes[leg.debit] < -debit.overdraft)
+    const bool needs_funds = leg.debit != leg.credit || operation.name == "TRANSFER.RESERVE";
+    if (needs_funds && debit.funds.balance - debit.funds.reserved + changes[leg.debit] < -debit.overdraft)
       return format_reason("insufficient funds", /*is_debit=*/true);
     changes[leg.credit] += leg.amount;
     if (operation.name == "TRANSFER.RESERVE") {
@@ -310,7 +312,8 @@ std::string Ledger::check_legs(const Operation& operation, const std::vector<Leg
 }
 
 void Ledger::book_leg(const std::string& id, std::size_t leg_index, const Leg& leg) {
-  for (const bool is_debit : {true, false}) {
+  const bool is_debit_first = accounts_.at(leg.debit).funds.balance - leg.amount >= -kMaxAmount;
+  for (const bool is_debit : {is_debit_first, !is_debit_first}) {
     Account& account = change_account(is_debit ? leg.debit : leg.credit);
     const Money amount = is_debit ? -leg.amount : leg.amount;
     account.funds.balance += amount;

@@ -86,6 +86,27 @@ TEST_F(ReservationExpirerTest, SkipsAReservationThatEndedAfterItsRowWasRead) {
   EXPECT_EQ(get_reserved_amount(), 0);
 }
 
+TEST_F(ReservationExpirerTest, RepeatsAnExpiryThatGotAnError) {
+  const auto replace_account = [&](std::string_view value) {
+    store::ReadSet keys;
+    keys.add_key({store::KeySpace::kAccount, "b"});
+    get_or_throw(database_.read(keys, store::IoMode::kBlocking));
+    std::string old_value(keys.get_version(0).value.value());
+    executor_.log_meta_key(keys.get_key(0), std::string(value));
+    run_until_idle();
+    apply_log();
+    return old_value;
+  };
+  reserve_funds(1, 10);
+  apply_log();
+  const std::string intact_value = replace_account("\xff");
+  for (const int log_time_ms : {20, 30, 40}) run_pass(log_time_ms);
+  EXPECT_EQ(get_reserved_amount(), 1);
+  replace_account(intact_value);
+  run_pass(50);
+  EXPECT_EQ(get_reserved_amount(), 0);
+}
+
 TEST_F(ReservationExpirerTest, NewEpochDropsALoadedBatchAndStartsAgain) {
   reserve_funds(1, 10);
   apply_log();

@@ -30,7 +30,27 @@ TEST_F(HistoryTest, ListsEachSideOfEachCommittedLeg) {
   EXPECT_EQ(run_line("ACCOUNT.HISTORY a FROM 2 COUNT 1"),
             fmt::format("[105 [{}] 3]", format_entry(2, 2, "a", -2, 103)));
   EXPECT_EQ(run_line("ACCOUNT.HISTORY a FROM 9223372036854775807"), "[105 [] nil]");
-  EXPECT_EQ(run_line("ACCOUNT.HISTORY a UNTIL " + early_position_), "[100 [] nil]");
+}
+
+TEST_F(HistoryTest, CreationDoesNotChangeAnEarlierStatement) {
+  const std::string position = get_last_position();
+  const std::string command = "ACCOUNT.HISTORY c UNTIL " + position;
+  EXPECT_EQ(run_line(command), "-ERR unknown account 'c'");
+  const std::string creation_position = run_line("ACCOUNT.CREATE c BALANCE 100 HISTORY");
+  EXPECT_EQ(run_line(command), "-ERR unknown account 'c'");
+  EXPECT_EQ(run_line(command + " AFTER " + early_position_), "-ERR unknown account 'c'");
+  EXPECT_EQ(run_line(fmt::format("ACCOUNT.HISTORY c AFTER {} UNTIL {}", position, creation_position)),
+            "[100 [] nil]");
+}
+
+TEST_F(HistoryTest, LegToTheSameAccountListsItsCreditFirstIfItsDebitWouldUnderflow) {
+  run_line("ACCOUNT.CREATE c OVERDRAFT 5 HISTORY");
+  run_line("TRANSFER t c b 5");
+  run_line("TRANSFER u c c 9223372036854775807");
+  EXPECT_THAT(
+      run_line("ACCOUNT.HISTORY c FROM 2"),
+      testing::ContainsRegex(
+          "amount 9223372036854775807 balance 9223372036854775802.*amount -9223372036854775807 balance -5"));
 }
 
 TEST_F(HistoryTest, EveryRangeSpansAppliedAndRecentRows) {

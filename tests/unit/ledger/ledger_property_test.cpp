@@ -49,7 +49,8 @@ class ModelLedger {
       ModelAccount& debit = changed[request[index]];
       const MoneySum amount = std::stoll(request[index + 2]);
       debit.balance -= amount;
-      if (debit.balance < -debit.overdraft) return decline("insufficient funds", /*is_debit=*/true);
+      if (request[index] != request[index + 1] && debit.balance < -debit.overdraft)
+        return decline("insufficient funds", /*is_debit=*/true);
       ModelAccount& credit = changed[request[index + 1]];
       credit.balance += amount;
       if (credit.balance > kMaxAmount) return decline("overflow", /*is_debit=*/false);

@@ -98,10 +98,15 @@ TEST_F(TransferTest, DeclinesUnknownAccountsAndOverflow) {
   EXPECT_EQ(get_balance("a"), "100");
 }
 
-TEST_F(TransferTest, SameAccountIsFundsCheckedAndUnchanged) {
-  EXPECT_THAT(run_line("TRANSFER t a a 110"), StartsWith("1-"));
-  EXPECT_THAT(run_line("TRANSFER u a a 111"), StartsWith("-DECLINED insufficient funds"));
+TEST_F(TransferTest, SameAccountNeedsFundsOnlyForAReservation) {
+  EXPECT_THAT(run_line("TRANSFER t a a 111"), StartsWith("1-"));
+  EXPECT_THAT(run_line("TRANSFER.RETURN back t 111"), StartsWith("1-"));
+  EXPECT_THAT(run_line("TRANSFER.RESERVE r a a 111 DEADLINE 9"), StartsWith("-DECLINED insufficient funds"));
+  EXPECT_THAT(run_line("TRANSFER.RESERVE s a a 110 DEADLINE 9"), StartsWith("1-"));
+  EXPECT_THAT(run_line("TRANSFER.SETTLE s"), StartsWith("1-"));
   EXPECT_EQ(get_balance("a"), "100");
+  EXPECT_THAT(run_line("TRANSFER.BATCH u a b 110 a a " + kMaxAmount), StartsWith("1-"));
+  EXPECT_EQ(get_balance("a"), "-10");
 }
 
 TEST_F(TransferTest, ResolveVoidsAnAbsentId) {

@@ -1,7 +1,6 @@
 #include "consensus/replica/log_clock.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/check.h"
 #include "base/mutation.h"
@@ -13,15 +12,19 @@ constexpr std::int64_t count_microseconds(Duration duration) {
   return duration / std::chrono::microseconds(1);
 }
 
+constexpr std::int64_t kMaxSkewUs = count_microseconds(LogClock::kMaxSkew);
+constexpr std::int64_t kMaxClockUs = INT64_MAX / 2;
+
 }  // namespace
 
 void LogClock::record_standby_clock(std::size_t member_index, std::int64_t clock_us, TimePoint now) {
   // The bounds keep any message from causing an overflow.
   const std::int64_t offset_us =
-      std::clamp<std::int64_t>(clock_us, 0, INT64_MAX / 2) - count_microseconds(now.time_since_epoch());
-  std::optional<Samples>& samples = standbys_[member_index];
+      std::clamp<std::int64_t>(clock_us, 0, kMaxClockUs) - count_microseconds(now.time_since_epoch());
+  std::optional<Samples>& samples = members_[member_index].samples;
   if (!samples) {
     samples = {offset_us, offset_us, now};
+    new_clock_time_ = now;
   } else if (now - samples->window_start_time >= kSampleWindow) {
     // The previous window stays however old it is: a primary that resumes after a pause first reads the
     // acknowledgements that waited in its sockets, and would otherwise accept writes that are that late.
@@ -31,25 +34,44 @@ void LogClock::record_standby_clock(std::size_t member_index, std::int64_t clock
   }
 }
 
-void LogClock::update_median(std::int64_t own_clock_us, TimePoint now) {
+void LogClock::update_median(std::int64_t own_clock_us, bool can_commit, TimePoint now) {
+  if (!can_commit) outage_time_ = now;
   TimePoint newest_time = TimePoint::min();
-  for (const auto& samples : standbys_) {
-    if (samples) newest_time = std::max(newest_time, samples->window_start_time);
+  for (const Member& member : members_) {
+    if (member.samples) newest_time = std::max(newest_time, member.samples->window_start_time);
   }
   offsets_us_.clear();
-  for (const auto& samples : standbys_) {
-    if (samples && newest_time - samples->window_start_time <= kMaxSampleAge)
-      offsets_us_.push_back(std::max(samples->max_offset_us, samples->previous_max_offset_us));
+  std::size_t refusing_count = 0;
+  for (auto& [samples, is_refusing] : members_) {
+    // Otherwise: a partition leaves the primary with its own site's wrong clocks, and they are the majority
+    // when the first standby of the other site returns.
+    if (samples && newest_time - std::max(samples->window_start_time, outage_time_) > kMaxSampleAge)
+      samples.reset();
+    if (samples) offsets_us_.push_back(std::max(samples->max_offset_us, samples->previous_max_offset_us));
+    if (!samples && is_refusing) ++refusing_count;
   }
   std::ranges::sort(offsets_us_);
   if (is_ready_ || offsets_us_.empty()) return;
-  // Otherwise: one of the first two clocks is a day behind, and the slower one wins. The epoch's first frame
-  // then accepts the writes that expired during the failover.
-  const std::int64_t skew_us =
-      count_microseconds(now.time_since_epoch()) + offsets_us_.front() - own_clock_us;
-  is_ready_ = offsets_us_.size() >= std::min<std::size_t>(2, standbys_.size() - 1) ||
-              std::abs(skew_us) <= count_microseconds(kMaxSkew) || now - newest_time >= kThirdClockTimeout ||
-              is_mutated("trust_two_clocks");
+  // Otherwise: the first reports come from one site, whose clocks are a day ahead or behind. The epoch's
+  // first frame then expires every reservation, or accepts the writes that expired during the failover.
+  const bool are_reports_complete =
+      offsets_us_.size() + refusing_count >= get_standby_count() || now - new_clock_time_ >= kReportTimeout;
+  is_ready_ = is_median_determined(own_clock_us - count_microseconds(now.time_since_epoch())) ||
+              (can_commit && are_reports_complete) || is_mutated("trust_two_clocks");
+}
+
+// Compares the two extremes: all unreported clocks are behind the reported ones, or all are ahead.
+bool LogClock::is_median_determined(std::int64_t own_offset_us) const {
+  const std::size_t standby_count = get_standby_count();
+  const auto compute_offset_us = [&](std::int64_t unreported_offset_us) {
+    std::vector<std::int64_t> offsets_us = offsets_us_;
+    offsets_us.resize(standby_count, unreported_offset_us);
+    std::ranges::sort(offsets_us);
+    return std::clamp(own_offset_us, offsets_us[(standby_count - 1) / 2] - kMaxSkewUs,
+                      offsets_us[standby_count / 2] + kMaxSkewUs);
+  };
+  const std::int64_t min_offset_us = compute_offset_us(-kMaxClockUs);
+  return compute_offset_us(kMaxClockUs) <= min_offset_us + count_microseconds(kMaxUncertainty);
 }
 
 std::int64_t LogClock::advance_time(std::int64_t own_clock_us, TimePoint now) {
@@ -57,13 +79,17 @@ std::int64_t LogClock::advance_time(std::int64_t own_clock_us, TimePoint now) {
   const std::int64_t steady_us = count_microseconds(now.time_since_epoch());
   const std::size_t count = offsets_us_.size();
   std::int64_t time_us = own_clock_us;
-  // Of two middle clocks, each bound takes the one that restricts less, so that one wrong standby moves
-  // neither. For a primary that is behind, offsets_us_[count / 2 - 1] is that one among all the clocks.
-  if (count >= 2)
-    time_us = std::max(time_us, steady_us + offsets_us_[count / 2 - 1] - count_microseconds(kMaxSkew));
+  // For a primary that is behind, offsets_us_[count / 2 - 1] is the slower middle one of the clocks that
+  // count. The next one needs a majority of all standbys, so that a dead standby lets no minority advance log
+  // time.
+  if (count >= 2) {
+    const std::size_t majority_count = get_standby_count() / 2 + 1;
+    const std::size_t index = std::max(count / 2 - 1, count - std::min(count, majority_count));
+    time_us = std::max(time_us, steady_us + offsets_us_[index] - kMaxSkewUs);
+  }
   // Otherwise one frame from a primary whose clock is a year ahead would expire every write for that year.
   if (!is_mutated("trust_primary_clock"))
-    time_us = std::min(time_us, steady_us + offsets_us_[count / 2] + count_microseconds(kMaxSkew));
+    time_us = std::min(time_us, steady_us + offsets_us_[count / 2] + kMaxSkewUs);
   // Otherwise a write that got EXPIRED could be logged by a successor with a slower clock.
   log_time_us_ = is_mutated("decrease_log_time") ? time_us : std::max(log_time_us_, time_us);
   return log_time_us_;

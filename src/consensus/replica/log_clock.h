@@ -11,28 +11,37 @@ namespace sitelog::consensus {
 // Chooses the log time of a primary's frames. Times are Unix microseconds. Reads no clock itself.
 //
 // Invariants, in order of priority:
-// 1. Log time never decreases.
-// 2. It leads the median of the standbys' clocks by at most kMaxSkew.
-// 3. It trails the median of all clocks by at most kMaxSkew.
+// 1. Log time never decreases, so one wrong frame is permanent.
+// 2. It is within kMaxSkew of the median of all standbys' clocks, if the reported clocks determine that. The
+//    first frame waits until they do, or until no further report can be expected.
+// 3. Otherwise it is within kMaxSkew of the median of the reported clocks and the primary's. Of two middle
+//    clocks, it exceeds the slower one only as far as the primary's own does.
 // Within those bounds it is the primary's clock.
 class LogClock {
  public:
   static constexpr Duration kMaxSkew = std::chrono::seconds(1);
+  // The median counts as determined if the unreported clocks can move log time by at most this much.
+  static constexpr Duration kMaxUncertainty = std::chrono::milliseconds(100);
   // A clock that was set back counts with its old time for one or two of these.
   static constexpr Duration kSampleWindow = std::chrono::seconds(5);
-  // The clock of a standby that has been silent for this much longer than another no longer counts.
+  // The clock of a standby no longer counts once the cluster has been writable without it for this long.
   static constexpr Duration kMaxSampleAge = std::chrono::minutes(1);
-  // If the first standby's clock and the primary's disagree, frames wait this long for a third clock.
-  static constexpr Duration kThirdClockTimeout = std::chrono::seconds(1);
+  // While the median is undetermined, the first frame waits this long after the last new clock.
+  static constexpr Duration kReportTimeout = std::chrono::seconds(1);
 
-  explicit LogClock(std::size_t member_count) : standbys_(member_count) {}
+  explicit LogClock(std::size_t member_count) : members_(member_count) {}
 
   // `log_time_us` is at least that of every frame in the log.
   void raise_time(std::int64_t log_time_us) { log_time_us_ = std::max(log_time_us_, log_time_us); }
   // The member's clock showed `clock_us` at some time before `now`.
   void record_standby_clock(std::size_t member_index, std::int64_t clock_us, TimePoint now);
+  // A standby whose host refuses connections has no process, so no frame waits for its clock.
+  void set_refusing(std::size_t member_index, bool is_refusing) {
+    members_[member_index].is_refusing = is_refusing;
+  }
   // Takes the recorded clocks into account. Call it on every tick, and after each report until is_ready().
-  void update_median(std::int64_t own_clock_us, TimePoint now);
+  // `can_commit` is false while the standbys that answer could not commit a frame.
+  void update_median(std::int64_t own_clock_us, bool can_commit, TimePoint now);
 
   // No frame may be written before this holds, because too few clocks would bound its time.
   bool is_ready() const { return is_ready_; }
@@ -45,9 +54,18 @@ class LogClock {
     std::int64_t previous_max_offset_us = 0;
     TimePoint window_start_time;
   };
+  struct Member {
+    std::optional<Samples> samples;
+    bool is_refusing = false;
+  };
 
-  std::vector<std::optional<Samples>> standbys_;
+  std::size_t get_standby_count() const { return members_.size() - 1; }
+  bool is_median_determined(std::int64_t own_offset_us) const;
+
+  std::vector<Member> members_;           // The primary's entry stays empty.
   std::vector<std::int64_t> offsets_us_;  // Of the standbys that count, in ascending order.
+  TimePoint new_clock_time_;              // When a standby without samples last reported.
+  TimePoint outage_time_;                 // When `can_commit` was last false.
   std::int64_t log_time_us_ = 0;
   bool is_ready_ = false;
 };

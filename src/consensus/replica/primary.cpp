@@ -69,7 +69,7 @@ bool Primary::handle_ack(const std::string& peer, const replication::Ack& ack, T
   views_.handle_ack(*index);
   log_clock_.record_standby_clock(*index, ack.unix_time_us(), now);
   if (!log_clock_.is_ready()) {
-    log_clock_.update_median(host_.get_unix_time_us(), now);
+    update_log_clock(now);
     resume_blocked_writes(now);
   }
   view_policy_.record_ack(*index);
@@ -83,6 +83,11 @@ bool Primary::handle_ack(const std::string& peer, const replication::Ack& ack, T
   if (!update_commit(now)) return false;
   limiting_index_ = index;
   return true;
+}
+
+void Primary::update_log_clock(TimePoint now) {
+  const bool can_commit = write_refusal_.empty() && views_.has_commit_sets(standbys_.get_acknowledging());
+  log_clock_.update_median(host_.get_unix_time_us(), can_commit, now);
 }
 
 bool Primary::update_commit(TimePoint now) {
@@ -114,6 +119,7 @@ void Primary::handle_peer_state(const std::string& peer, PeerState state) {
   const auto index = membership_.find_index(peer);
   if (!index) return;
   standbys_.set_refusing(*index, state == PeerState::kRefused);
+  log_clock_.set_refusing(*index, state == PeerState::kRefused);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
 }
@@ -127,7 +133,7 @@ void Primary::skip_pause(Duration duration) {
 
 void Primary::supervise_epoch(const Conditions& conditions, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
-  log_clock_.update_median(host_.get_unix_time_us(), now);
+  update_log_clock(now);
   ack_delays_.update(standbys_, now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);

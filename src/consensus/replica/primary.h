@@ -84,6 +84,7 @@ class Primary {
 
  private:
   const rule::Rule& get_rule() const { return membership_.get_rule(); }
+  void update_log_clock(TimePoint now);
   void record_commit_evidence();
   // Returns the standbys that must hear of a lower rate at once.
   rule::NodeSet update_throttle(TimePoint now);

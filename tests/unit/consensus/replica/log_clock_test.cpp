@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace sitelog::consensus {
 namespace {
 
@@ -16,10 +18,11 @@ class LogClockTest : public testing::Test {
   std::int64_t get_true_time_us() const {
     return 1'800'000'000 * kSecondUs + now_.time_since_epoch() / std::chrono::microseconds(1);
   }
-  void report_clocks(const std::vector<std::int64_t>& skews) {
+  void report_clocks(const std::vector<std::int64_t>& skews, std::int64_t own_skew = 0,
+                     bool can_commit = true) {
     for (std::size_t index = 0; index < skews.size(); ++index)
       clock_.record_standby_clock(index, get_true_time_us() + skews[index] * kSecondUs, now_);
-    clock_.update_median(get_true_time_us(), now_);
+    clock_.update_median(get_true_time_us() + own_skew * kSecondUs, can_commit, now_);
   }
   std::int64_t advance_time(std::int64_t own_skew) {
     return (clock_.advance_time(get_true_time_us() + own_skew * kSecondUs, now_) - get_true_time_us()) /
@@ -30,25 +33,70 @@ class LogClockTest : public testing::Test {
   TimePoint now_{seconds(1000)};
 };
 
-TEST_F(LogClockTest, IsReadyOnceTwoClocksAgree) {
-  report_clocks({});
+// Catches: trust_two_clocks
+TEST_F(LogClockTest, FirstFrameFollowsTheMedianInEveryOrderOfReports) {
+  for (std::size_t standby_count = 2; standby_count <= 6; ++standby_count) {
+    // Each bit says whether a clock is wrong. The highest is the primary's; the others report in order.
+    for (unsigned wrong_bits = 0; wrong_bits < 2U << standby_count; ++wrong_bits) {
+      for (const std::int64_t skew : {-kYear, kYear}) {
+        const auto get_skew = [&](std::size_t index) { return (wrong_bits >> index & 1U) != 0 ? skew : 0; };
+        const std::int64_t own_skew = get_skew(standby_count);
+        clock_ = LogClock(standby_count + 1);
+        std::vector<std::int64_t> skews;
+        while (!clock_.is_ready()) {
+          ASSERT_LT(skews.size(), standby_count);
+          skews.push_back(get_skew(skews.size()));
+          report_clocks(skews, own_skew);
+        }
+        while (skews.size() < standby_count) skews.push_back(get_skew(skews.size()));
+        std::ranges::sort(skews);
+        EXPECT_EQ(advance_time(own_skew),
+                  std::clamp(own_skew, skews[(standby_count - 1) / 2] - 1, skews[standby_count / 2] + 1))
+            << "standby_count=" << standby_count << " wrong_bits=" << wrong_bits << " skew=" << skew;
+      }
+    }
+  }
+}
+
+TEST_F(LogClockTest, DoesNotWaitForASilentMinorityIfTheClocksAgree) {
+  for (std::size_t member_count = 2; member_count <= 9; ++member_count) {
+    clock_ = LogClock(member_count);
+    report_clocks(std::vector<std::int64_t>(member_count / 2 - 1));
+    EXPECT_FALSE(clock_.is_ready()) << "member_count=" << member_count;
+    report_clocks(std::vector<std::int64_t>(member_count / 2));
+    EXPECT_TRUE(clock_.is_ready()) << "member_count=" << member_count;
+  }
+}
+
+TEST_F(LogClockTest, WaitsForSilentStandbysUntilTheTimeoutAndUntilAFrameCanCommit) {
+  report_clocks({kYear, kYear});
+  now_ += LogClock::kReportTimeout;
+  report_clocks({kYear, kYear}, 0, /*can_commit=*/false);
   EXPECT_FALSE(clock_.is_ready());
-  report_clocks({0});
+  report_clocks({kYear, kYear, 0});
+  EXPECT_FALSE(clock_.is_ready());
+  now_ += LogClock::kReportTimeout;
+  report_clocks({kYear, kYear, 0});
+  ASSERT_TRUE(clock_.is_ready());
+  EXPECT_EQ(advance_time(0), 0);  // Two of five standbys are no majority.
+}
+
+TEST_F(LogClockTest, DoesNotWaitForStandbysThatRefuseConnections) {
+  for (const std::size_t index : {2, 3, 4}) {
+    report_clocks({0, 0});
+    EXPECT_FALSE(clock_.is_ready());
+    clock_.set_refusing(index, true);
+  }
+  report_clocks({0, 0});
   EXPECT_TRUE(clock_.is_ready());
 }
 
-// Catches: trust_two_clocks
-TEST_F(LogClockTest, WaitsForAThirdClockIfTwoDisagree) {
-  report_clocks({-kYear});
-  EXPECT_FALSE(clock_.is_ready());
-  report_clocks({-kYear, 0});
-  EXPECT_EQ(advance_time(0), 0);
-
-  clock_ = LogClock(6);
-  report_clocks({-kYear});
-  now_ += LogClock::kThirdClockTimeout;
-  report_clocks({});
-  EXPECT_TRUE(clock_.is_ready());
+TEST_F(LogClockTest, KeepsTheClocksOfSilentStandbysThroughAnOutage) {
+  report_clocks({kYear, 0, 0, 0, 0}, kYear);
+  now_ += 2 * LogClock::kMaxSampleAge;
+  report_clocks({kYear}, kYear, /*can_commit=*/false);
+  report_clocks({kYear, 0}, kYear);
+  EXPECT_EQ(advance_time(kYear), 1);
 }
 
 // Catches: trust_primary_clock
@@ -56,12 +104,12 @@ TEST_F(LogClockTest, OneWrongClockMovesLogTimeByAtMostASecond) {
   for (std::size_t standby_count = 2; standby_count <= 5; ++standby_count) {
     for (const std::int64_t skew : {-kYear, kYear}) {
       std::vector<std::int64_t> skews(standby_count);
-      clock_ = LogClock(6);
+      clock_ = LogClock(standby_count + 1);
       report_clocks(skews);
       EXPECT_EQ(advance_time(skew), skew / kYear) << "standby_count=" << standby_count;
 
       skews.front() = skew;
-      clock_ = LogClock(6);
+      clock_ = LogClock(standby_count + 1);
       report_clocks(skews);
       EXPECT_EQ(advance_time(0), 0) << "standby_count=" << standby_count << " skew=" << skew;
     }
@@ -92,6 +140,7 @@ TEST_F(LogClockTest, ReportsThatWaitedDuringAPauseDoNotHoldItBack) {
 }
 
 TEST_F(LogClockTest, ForgetsACorrectedClock) {
+  clock_ = LogClock(2);
   report_clocks({kYear});
   for (int count = 0; count < 2; ++count) {
     now_ += LogClock::kSampleWindow;
@@ -101,6 +150,7 @@ TEST_F(LogClockTest, ForgetsACorrectedClock) {
 }
 
 TEST_F(LogClockTest, ForgetsSilentStandbys) {
+  clock_ = LogClock(4);
   report_clocks({0, -kYear, -kYear});
   now_ += 2 * LogClock::kMaxSampleAge;
   report_clocks({0});

@@ -49,3 +49,19 @@ def test_first_position_covers_a_replayed_write_after_a_read_of_another_key(make
         write_position = parse_position(primary.run_command("EXEC")[1])
         assert standby.run_command("GET", "other") == b"value"
         assert parse_position(standby.run_command("POSITION")) >= write_position
+
+
+def test_standby_serves_no_old_value_of_a_write_that_it_acknowledged_as_flushed(make_cluster):
+    cluster = make_cluster("--sites", "main=2,dr=1",
+                           "--rule", "ALL OF standbys AND ANY 1 OF remote AT replayed")
+    primary, standby = cluster.open_connection("main1"), cluster.open_connection("main2")
+    assert primary.run_command("SET", "key", "old") == b"OK"
+    standby.run_command("READONLY")
+    wait_until(lambda: standby.run_command("GET", "key") == b"old", "main2 has replayed the first write")
+    cluster.run_admin_command("replay", "pause", "--node", "main2")
+    assert primary.run_command("SET", "key", "new") == b"OK"
+    for command in (("GET", "key"), ("SCAN", 0), ("POSITION",)):
+        with cluster.open_connection("main2") as connection:
+            assert get_error_code(connection.run_pipeline([("READONLY",), command])[1]) == "REDIRECT"
+    cluster.run_admin_command("replay", "resume", "--node", "main2")
+    wait_until(lambda: standby.run_command("GET", "key") == b"new", "main2 has replayed the second write")

@@ -13,7 +13,7 @@ const [transferId, debit, credit, amount] = process.argv.slice(2);
 const client = connectGateway();
 const transfer = ["TRANSFER", transferId, debit, credit, amount];
 
-const isFinal = (error) => error.name === "ReplyError" && !/^(UNKNOWN|NOQUORUM|BUSY)/.test(error.message);
+const isFinal = (error) => error.name === "ReplyError" && !/^(UNKNOWN|NOQUORUM|BUSY|TRYAGAIN)/.test(error.message);
 
 async function runUntilFinal(...command) {
   for (;;) {

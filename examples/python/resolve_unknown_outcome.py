@@ -23,7 +23,7 @@ transfer = ("TRANSFER", transfer_id, debit, credit, amount)
 
 
 def is_final(error: redis.RedisError) -> bool:
-    is_transient = str(error).startswith(("UNKNOWN", "NOQUORUM", "BUSY"))
+    is_transient = str(error).startswith(("UNKNOWN", "NOQUORUM", "BUSY", "TRYAGAIN"))
     return isinstance(error, (redis.ResponseError, redis.AuthenticationError)) and not is_transient
 
 

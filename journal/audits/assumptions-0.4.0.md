@@ -10,7 +10,7 @@ None of them was in a release.
 
 | Bug | Evidence | Fix |
 |---|---|---|
-| With a `ca_file`, an S3 endpoint was also trusted if any of the system's authorities had signed its certificate | Debian builds libcurl with `--with-ca-path`, and `CURLOPT_CAINFO` leaves that path in force. With a private `/etc/ssl/certs`, the old binary accepted a server that the `ca_file` did not name, and the new one refuses it. No automatic test does this, because it needs a mount namespace | Clear `CURLOPT_CAPATH` |
+| With a `ca_file`, an S3 endpoint was also trusted if any of the system's authorities had signed its certificate | Debian builds libcurl with `--with-ca-path`, and `CURLOPT_CAINFO` leaves that path in force. With a private `/etc/ssl/certs`, the old binary accepted a server that the `ca_file` did not name, and the new one refuses it. `test_ca_file_replaces_the_authorities_of_the_system` does this since 0.5.0 | Clear `CURLOPT_CAPATH` |
 | While the name servers were silent, no new connection to S3 was possible after a minute, and each request overran its timeout and delayed a shutdown. The rest of sitelog expects to lose the name servers with a site | libcurl's cache expires, and `Curl_resolver_kill` joins the lookup's thread when a request is aborted | The client uses sitelog's own lookups, which keep the last addresses, through `CURLOPT_RESOLVE`. `S3KeepsItsAddressesWhileTheNameServerIsSilent` tests it. A process's first lookup still waits for the resolver |
 | etcd could stay down after a boot, which blocks every failover once a majority has rebooted | `host-files` makes etcd listen on one address. Debian's unit has `Wants=network-online.target` without `After=`, and `Restart=on-abnormal`. etcd exits with status 1 if the address is missing, which was tried; a boot was not | `host-files` adds a drop-in with `After=` and `Restart=on-failure` |
 | The manual allowed lifecycle rules that move objects to Glacier, where a `GET` fails with `InvalidObjectState`, and directory buckets, which have neither ordered listings nor path-style requests | Amazon's documentation | The manual excludes both |

@@ -23,7 +23,7 @@ Each is in the [known issues](../../docs/known-issues.md).
 | A firewall that rejects a running primary passes for a crash, so it is fenced even while the needed standbys' state volumes hang | `FailureDetector::find_failover` accepts stalled reporters after a crash, but not after a silence | None: `cluster link` cannot reject connections |
 | Through a gateway, a `SETTLE` or `RETURN` of an absent id makes the writes behind it repeat | 250, 1,000 and 4,000 pipelined `SETTLE`s took 1.4, 5.9 and 23.2 s, against 0.02, 0.04 and 0.16 s directly (one run, at a load average of about 90). So the time is linear, not quadratic | None: tests assert no speed |
 | `status` names only the reboots when committed log is missing too | [Reproduced](../bugs/status-omits-missing-committed-log.md) | Expected to fail |
-| A restored `log/` keeps its void tail if earlier damage stops the second scan, and the node may report a false log conflict | `drop_restored_void_log` returns if that scan ends at or below the epoch's end. A node with a conflict serves nothing | None: the applied LSN must also be a frame boundary of the void tail |
+| A restored `log/` keeps its void tail if earlier damage stops the second scan, and the node may report a false log conflict | `drop_restored_void_log` returns if that scan ends at or below the epoch's end. A node with a conflict serves nothing | [Fixed](../bugs/restored-damaged-log-reports-conflict.md) |
 | The first append after a start on an empty mount point saves the log's id on the core thread | `NodeStorage::append_frame`. The other half of the lead is fixed: a job now removes an obsolete rebuild | None: only its timing differs from a reported stall |
 | New: a location that is rolled back within the window of concurrent uploads can keep a hole | `upload_counted_object` checks only the object that was last when that upload began. Objects 1 to 12 begin after X; 1 to 5 count; the rollback keeps X; 6 to 12 then count too | None: it needs control of each upload's order |
 

@@ -14,4 +14,5 @@ then depend on its value, which can break typed clients that work today, and RES
 
 **Cost.** A program with the old settings must add the mapping.
 
-**Tests.** `test_node_redis_returns_exact_amounts_and_bytes`.
+**Tests.** The node-redis example and its test were removed in 0.4.0. `test_read_own_write` checks a balance above 2^53 through the ioredis example.
+See [why the server cannot do more](../decisions/limits-outside-the-server.md#rounded-amounts).

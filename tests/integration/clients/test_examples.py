@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import socketserver
 import sqlite3
+import threading
 
 import pytest
 
@@ -107,6 +109,25 @@ def test_resolve_unknown_outcome_reports_the_outcome_of_its_own_arguments(cluste
     for program in conflicting:
         wait_until(lambda: program.read_lines() or "CONFLICT" in program.read_errors(), "the id is resolved")
         assert program.read_lines() == []
+
+
+def test_resolve_unknown_outcome_repeats_after_tryagain(shared_cluster, start_program, language):
+    replies = {b"BEFORE": [b"-UNKNOWN not confirmed\r\n"],
+               b"TRANSFER.RESOLVE": [b"-TRYAGAIN no payload\r\n", b"*2\r\n$6\r\nstatus\r\n$6\r\nvoided\r\n"]}
+
+    class GatewayMock(socketserver.StreamRequestHandler):
+        def handle(self):
+            while header := self.rfile.readline():
+                lines = [self.rfile.readline().strip() for _ in range(2 * int(header[1:]))]
+                self.wfile.write(replies.get(lines[1], [b"+OK\r\n"]).pop(0))
+
+    interpreter, suffix = (PYTHON, "py") if language == "python" else ("node", "js")
+    with socketserver.TCPServer(("127.0.0.1", 0), GatewayMock) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        program = start_program(
+            shared_cluster, "env", f"SITELOG_GATEWAY=127.0.0.1:{server.server_address[1]}", interpreter,
+            EXAMPLES / language / f"resolve_unknown_outcome.{suffix}", "t1", "bob", "alice", 1)
+        assert program.finish() == ["voided"]
 
 
 def test_read_own_write(cluster, start_example):

@@ -155,15 +155,13 @@ Result<> NodeStorage::drop_restored_void_log(const Options& options) {
   const Position applied_position = store_->get_applied_state().position;
   const consensus::History history(initial_state_.record());
   // Otherwise: earlier damage hides the void frames from the scan below, and those beyond the applied LSN
-  // look like committed log that the history drops. update_void_check covers those below it.
+  // look like committed log that the history drops.
   const Position end_position = log_->get_open_report().end_position;
-  const bool has_void_end = end_position.epoch != Epoch{} && end_position.lsn > applied_position.lsn &&
-                            history.get_cut_lsn(end_position.epoch) < applied_position.lsn;
-  if (has_void_end) SITELOG_RETURN_IF_ERROR(log_->truncate(applied_position.lsn));
+  const Lsn void_lsn = history.get_cut_lsn(end_position.epoch);
+  if (end_position.epoch != Epoch{} && void_lsn < applied_position.lsn &&
+      applied_position.lsn < end_position.lsn && !is_mutated("keep_restored_void_log"))
+    return log_->truncate(std::max(void_lsn, log_->get_start_lsn())).map([this] { log_.reset(); });
   log_.reset();
-  // The restored log does not show what the node has acknowledged since.
-  if (has_void_end)
-    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(file_system_, directory_ / "log", Lsn::max()));
   const auto log = log::Log::open(file_system_, directory_ / "log", options.log, std::nullopt);
   SITELOG_RETURN_IF_ERROR(log);
   const log::OpenReport& report = (*log)->get_open_report();

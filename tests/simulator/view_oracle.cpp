@@ -114,7 +114,7 @@ Lsn ViewOracle::get_replayed_ack_lsn(const std::string& node) const {
                  !membership_.get_rule().has_clause_at(AckLevel::kReplayed)))
     return {};
   Lsn lsn;
-  for (const auto& [token, facts] : tokens_[*index]) lsn = std::max(lsn, facts.acked_lsns.replayed_lsn);
+  for (const auto& [token, facts] : tokens_[*index]) lsn = std::max(lsn, facts.acked_lsns.flushed_lsn);
   return lsn;
 }
 

@@ -41,23 +41,27 @@ void LogClock::update_median(std::int64_t own_clock_us, bool can_commit, TimePoi
     if (member.samples) newest_time = std::max(newest_time, member.samples->window_start_time);
   }
   offsets_us_.clear();
-  std::size_t refusing_count = 0;
-  for (auto& [samples, is_refusing] : members_) {
+  std::size_t down_count = 0;
+  for (auto& [samples, is_down] : members_) {
     // Otherwise: a partition leaves the primary with its own site's wrong clocks, and they are the majority
     // when the first standby of the other site returns.
     if (samples && newest_time - std::max(samples->window_start_time, outage_time_) > kMaxSampleAge)
       samples.reset();
     if (samples) offsets_us_.push_back(std::max(samples->max_offset_us, samples->previous_max_offset_us));
-    if (!samples && is_refusing) ++refusing_count;
+    if (!samples && is_down) ++down_count;
   }
   std::ranges::sort(offsets_us_);
   if (is_ready_ || offsets_us_.empty()) return;
   // Otherwise: the first reports come from one site, whose clocks are a day ahead or behind. The epoch's
   // first frame then expires every reservation, or accepts the writes that expired during the failover.
+  const std::int64_t own_offset_us = own_clock_us - count_microseconds(now.time_since_epoch());
+  const bool do_clocks_agree =
+      offsets_us_.front() >= own_offset_us - kMaxSkewUs && offsets_us_.back() <= own_offset_us + kMaxSkewUs;
   const bool are_reports_complete =
-      offsets_us_.size() + refusing_count >= get_standby_count() || now - new_clock_time_ >= kReportTimeout;
-  is_ready_ = is_median_determined(own_clock_us - count_microseconds(now.time_since_epoch())) ||
-              (can_commit && are_reports_complete) || is_mutated("trust_two_clocks");
+      (do_clocks_agree && offsets_us_.size() + down_count >= get_standby_count()) ||
+      now - new_clock_time_ >= kReportTimeout;
+  is_ready_ = is_median_determined(own_offset_us) || (can_commit && are_reports_complete) ||
+              is_mutated("trust_two_clocks");
 }
 
 // Compares the two extremes: all unreported clocks are behind the reported ones, or all are ahead.

@@ -35,10 +35,8 @@ class LogClock {
   void raise_time(std::int64_t log_time_us) { log_time_us_ = std::max(log_time_us_, log_time_us); }
   // The member's clock showed `clock_us` at some time before `now`.
   void record_standby_clock(std::size_t member_index, std::int64_t clock_us, TimePoint now);
-  // A standby whose host refuses connections has no process, so no frame waits for its clock.
-  void set_refusing(std::size_t member_index, bool is_refusing) {
-    members_[member_index].is_refusing = is_refusing;
-  }
+  // While the reported clocks agree, no frame waits for a standby that is known to be down.
+  void set_down(std::size_t member_index, bool is_down) { members_[member_index].is_down = is_down; }
   // Takes the recorded clocks into account. Call it on every tick, and after each report until is_ready().
   // `can_commit` is false while the standbys that answer could not commit a frame.
   void update_median(std::int64_t own_clock_us, bool can_commit, TimePoint now);
@@ -56,7 +54,7 @@ class LogClock {
   };
   struct Member {
     std::optional<Samples> samples;
-    bool is_refusing = false;
+    bool is_down = false;
   };
 
   std::size_t get_standby_count() const { return members_.size() - 1; }

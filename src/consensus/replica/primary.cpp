@@ -119,7 +119,6 @@ void Primary::handle_peer_state(const std::string& peer, PeerState state) {
   const auto index = membership_.find_index(peer);
   if (!index) return;
   standbys_.set_refusing(*index, state == PeerState::kRefused);
-  log_clock_.set_refusing(*index, state == PeerState::kRefused);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
 }
@@ -133,6 +132,9 @@ void Primary::skip_pause(Duration duration) {
 
 void Primary::supervise_epoch(const Conditions& conditions, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
+  for (const std::size_t index : replication::list_indexes(all_standbys_))
+    log_clock_.set_down(index,
+                        standbys_[index].is_refusing || rule::contains(conditions.silent_members, index));
   update_log_clock(now);
   ack_delays_.update(standbys_, now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);

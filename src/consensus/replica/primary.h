@@ -34,6 +34,7 @@ class Primary {
     std::string disk_fault;  // Empty unless the primary cannot flush.
     bool has_active_monitor = false;
     std::optional<TimePoint> etcd_answer_time;  // The last time at which etcd is known to have answered one.
+    rule::NodeSet silent_members = 0;  // They have missed several keepalives, also before this epoch.
   };
 
   // `record` has activated this process, and `membership` is its own. The other references must outlive this

@@ -16,6 +16,9 @@ namespace {
 
 // A monitor or the primary normally registers a node sooner.
 constexpr Duration kRecordQueryDelay = 1s;
+// With the default timeouts, a member that fails together with the primary has missed this many at the
+// failover.
+constexpr int kSilentKeepaliveCount = 3;
 
 }  // namespace
 
@@ -467,10 +470,16 @@ void Replica::start_role() {
 
 void Replica::supervise_primary() {
   const Duration monitor_timeout = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
+  const Membership& membership = local_state_.get_membership();
+  const rule::NodeSet silent_members = membership.select_nodes([&](std::size_t index) {
+    return contacts_.get_silence(membership[index].name, now_) >=
+           config_.timeouts.heartbeat_interval * kSilentKeepaliveCount;
+  });
   primary_->supervise_epoch(
       {.disk_fault = storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
        .has_active_monitor = active_monitor_time_ && now_ - *active_monitor_time_ < monitor_timeout,
-       .etcd_answer_time = etcd_answer_time_},
+       .etcd_answer_time = etcd_answer_time_,
+       .silent_members = silent_members},
       now_);
   primary_->update_commit(now_);
   if (is_executing_ || storage_.get_replayed_lsn() < storage_.get_end_lsn()) return;

@@ -81,12 +81,14 @@ TEST_F(LogClockTest, WaitsForSilentStandbysUntilTheTimeoutAndUntilAFrameCanCommi
   EXPECT_EQ(advance_time(0), 0);  // Two of five standbys are no majority.
 }
 
-TEST_F(LogClockTest, DoesNotWaitForStandbysThatRefuseConnections) {
+TEST_F(LogClockTest, WaitsForStandbysThatAreDownOnlyIfTheClocksDisagree) {
   for (const std::size_t index : {2, 3, 4}) {
     report_clocks({0, 0});
     EXPECT_FALSE(clock_.is_ready());
-    clock_.set_refusing(index, true);
+    clock_.set_down(index, true);
   }
+  report_clocks({0, 0}, /*own_skew=*/kYear);
+  EXPECT_FALSE(clock_.is_ready());
   report_clocks({0, 0});
   EXPECT_TRUE(clock_.is_ready());
 }

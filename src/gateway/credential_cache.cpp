@@ -40,6 +40,7 @@ void CredentialCache::release_credential(std::uint64_t index) {
 
 void CredentialCache::remove_credential(std::uint64_t index) {
   const auto entry = credentials_.extract(index);
+  new_credentials_.erase(index);
   const auto digest_entry =
       indexes_by_digest_.find(net::hash_credentials(entry.mapped().user, entry.mapped().password));
   if (digest_entry != indexes_by_digest_.end() && digest_entry->second == index)
@@ -53,6 +54,12 @@ CredentialCache::Credentials CredentialCache::copy_accepted_credentials() const 
   return accepted;
 }
 
+bool CredentialCache::insert_credential(std::uint64_t index, const Credential& credential) {
+  if (!credentials_.try_emplace(index, credential).second) return false;
+  indexes_by_digest_.try_emplace(net::hash_credentials(credential.user, credential.password), index);
+  return true;
+}
+
 bool CredentialCache::apply_result(const frontend::link::LoginResult& result, bool is_from_primary) {
   const bool was_pending = is_pending(result.credential_index);
   if (!credentials_.contains(result.credential_index) || (!was_pending && !is_from_primary)) return false;
@@ -61,6 +68,8 @@ bool CredentialCache::apply_result(const frontend::link::LoginResult& result, bo
     return false;
   }
   credentials_.at(result.credential_index).role = static_cast<config::Role>(result.role);
+  if (was_pending)
+    new_credentials_.emplace(result.credential_index, credentials_.at(result.credential_index));
   return was_pending;
 }
 

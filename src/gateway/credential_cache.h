@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "frontend/link_protocol.h"
 #include "frontend/server_context.h"
@@ -37,12 +38,11 @@ class CredentialCache {
   // login that the primary honors, so only the primary revokes one.
   bool apply_result(const frontend::link::LoginResult& result, bool is_from_primary);
 
-  // These two take the logins of a session to another thread. The second returns false if `index` is known
-  // already.
+  // These three take logins to another thread. The second returns those that a node has accepted for this
+  // thread since the last call. The third returns false if `index` is known already.
   Credentials copy_accepted_credentials() const;
-  bool insert_credential(std::uint64_t index, const Credential& credential) {
-    return credentials_.try_emplace(index, credential).second;
-  }
+  Credentials take_new_credentials() { return std::exchange(new_credentials_, {}); }
+  bool insert_credential(std::uint64_t index, const Credential& credential);
 
   void write_login(std::string& output, std::uint64_t index) const;
   void write_logins(std::string& output, bool are_pending) const;
@@ -51,6 +51,7 @@ class CredentialCache {
   void remove_credential(std::uint64_t index);
 
   Credentials credentials_;
+  Credentials new_credentials_;
   // Comparing digests reveals nothing about a password through its timing.
   std::map<net::CredentialDigest, std::uint64_t> indexes_by_digest_;
 };

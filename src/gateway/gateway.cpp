@@ -58,11 +58,15 @@ class Gateway::Process {
                                                /*is_background=*/true)),
         member_timer_(io_context_, kMemberFetchInterval,
                       [this] { dialer_.fetch_members(std::bind_front(&Process::set_members, this)); }) {
-    threads_.push_back(
-        std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_, /*bulk_thread=*/nullptr));
+    // Otherwise: while no node answers, only the threads that have seen a password admit it.
+    const auto on_logins = [this](const CredentialCache::Credentials& credentials) {
+      for (const auto& thread : threads_) thread->adopt_credentials(credentials);
+    };
+    threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_,
+                                                  /*bulk_thread=*/nullptr, on_logins));
     for (unsigned count = 0; count < settings_.thread_count; ++count)
-      threads_.push_back(
-          std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_, threads_.front().get()));
+      threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_,
+                                                    threads_.front().get(), on_logins));
     std::vector<std::string> addresses;
     for (const config::NodeConfig& node : config.nodes) addresses.push_back(node.client_address);
     set_members(addresses);

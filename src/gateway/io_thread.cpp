@@ -14,8 +14,9 @@ constexpr std::size_t kFullBatchSessionCount = 64;
 }  // namespace
 
 IoThread::IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-                   std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread)
+                   std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread, LoginHandler on_logins)
     : bulk_thread_(bulk_thread),
+      on_logins_(std::move(on_logins)),
       sockets_({.links = links_,
                 .dialer = dialer,
                 .poller = get_poller(),
@@ -56,6 +57,10 @@ void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info)
 
 void IoThread::set_members(std::vector<std::string> addresses) {
   post_task([this, member_addresses = std::move(addresses)] { links_.set_members(member_addresses); });
+}
+
+void IoThread::adopt_credentials(CredentialCache::Credentials credentials) {
+  post_task([this, adopted = std::move(credentials)] { links_.adopt_credentials(adopted); });
 }
 
 void IoThread::close_revoked_links() {
@@ -145,6 +150,10 @@ void IoThread::schedule_waiting_sessions() {
                               links_.get_routes().get_version();
   const bool are_logins_new = std::exchange(handled_login_result_count_, links_.get_login_result_count()) !=
                               links_.get_login_result_count();
+  if (are_logins_new) {
+    if (const auto accepted = links_.get_credentials().take_new_credentials(); !accepted.empty())
+      on_logins_(accepted);
+  }
   if (!are_routes_new && !are_logins_new && get_time() < next_retry_time_) return;
   next_retry_time_ = TimePoint::max();
   for (Session* session : get_waiting_sessions()) {

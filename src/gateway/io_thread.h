@@ -21,16 +21,20 @@ class IoThread final : public frontend::SessionLoop<Session> {
     bool is_drained = false;  // After start_drain: every session has sent its last reply.
   };
 
+  // Runs on the I/O thread, with the passwords that a node has just accepted.
+  using LoginHandler = std::function<void(const CredentialCache::Credentials&)>;
+
   // `server` lacks its two functions. The bulk thread itself has no `bulk_thread`, and logs what all threads
   // see.
   IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-           std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread);
+           std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread, LoginHandler on_logins);
   ~IoThread() override { shut_down(); }
 
   // ---- Any thread ----
 
   void add_connection(net::Stream stream, frontend::ConnectionInfo info);
   void set_members(std::vector<std::string> addresses);
+  void adopt_credentials(CredentialCache::Credentials credentials);
   void close_revoked_links();
   // Every session answers the requests that it has parsed, and closes.
   void start_drain();
@@ -53,6 +57,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   void publish_report();
 
   IoThread* const bulk_thread_;
+  const LoginHandler on_logins_;
   mutable std::mutex report_mutex_;
   Report report_;  // Guarded by report_mutex_.
 

@@ -104,6 +104,16 @@ def test_changed_password_and_lowered_role_end_idle_connections(cluster):
         assert list_error_codes(client, "SET key 1", "CLIENT LIST") == [None, None]
 
 
+def test_every_thread_admits_a_known_password_while_no_node_answers(make_cluster):
+    cluster = make_cluster("--tls", settings={"gateway.thread_count": 4})
+    login = ("AUTH", "writer", read_password(cluster, "writer"))
+    for index in range(5):  # The threads take the connections in turn.
+        with connect_client(cluster, cluster.get_address("gateway")) as client:
+            assert client.run_command(*login) == b"OK"
+        if index == 0:
+            cluster.kill_processes("nodes")
+
+
 def test_revoked_key_ends_its_links(cluster):
     def count_links():
         with connect_client(cluster, cluster.get_address("main4")) as client:

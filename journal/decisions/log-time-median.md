@@ -15,6 +15,7 @@ It skips that second if those clocks agree, and each missing standby refuses con
 | While no frame could commit | No timeout runs, and no clock is forgotten | A plain timeout: a partition leaves one site alone with its clocks, and its frames commit when the link returns |
 | Standbys that are down | Keepalives from before the epoch show them | Only refused connections, which was the first attempt. When three of six hosts lost power, the simulated gap grew from 0.35 s to 1.35 s, and `FastFailoverTest` failed |
 | Who may raise log time above the primary's clock? | A majority of all standbys, or of all clocks that count | The median of the standbys that answer: with two nodes dead, two wrong clocks of six would move a correct primary ahead for good |
+| How far ahead may an undetermined time go? | As far as half of all members' clocks, or the slowest clock if fewer answer | The median of the clocks that answer, which was the first attempt: [two wrong clocks were most of three](../bugs/staggered-site-return-moves-log-time.md). Always the slowest: one slow clock and a dead minority would let late writes through |
 | Clocks in the keepalives between all members | Not done | It would save the round trip, but a node that has just started needs the wait anyway |
 
 ## Cost
@@ -25,4 +26,6 @@ It skips that second if those clocks agree, and each missing standby refuses con
 
 ## Limits
 
-If most of the clocks that answer are wrong, log time is wrong. It [cannot go back](../bugs/log-time-stays-ahead-after-correction.md) afterwards.
+If half of the clocks are ahead, or all that answer, log time follows them. It [cannot go back](../bugs/log-time-stays-ahead-after-correction.md) afterwards.
+
+With nodes down, slow clocks can win. If three of six answer, one slow clock beside two right ones looks exactly like one right clock beside two that are ahead. The slower reading is chosen, because only the other error is permanent.

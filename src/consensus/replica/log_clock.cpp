@@ -78,6 +78,17 @@ bool LogClock::is_median_determined(std::int64_t own_offset_us) const {
   return compute_offset_us(kMaxClockUs) <= min_offset_us + count_microseconds(kMaxUncertainty);
 }
 
+// Otherwise: one site's hosts return one by one after a power cut, and meanwhile the other site's wrong
+// clocks are most of those that answer.
+std::int64_t LogClock::find_supported_offset_us(std::int64_t own_offset_us) const {
+  const std::size_t support_count = (members_.size() + 1) / 2;
+  if (offsets_us_.size() < support_count) return std::min(own_offset_us, offsets_us_.front());
+  // The primary's clock can replace the slowest of that many standbys.
+  const std::size_t index = offsets_us_.size() - support_count;
+  const std::int64_t next_offset_us = support_count > 1 ? offsets_us_[index + 1] : kMaxClockUs;
+  return std::clamp(own_offset_us, offsets_us_[index], next_offset_us);
+}
+
 std::int64_t LogClock::advance_time(std::int64_t own_clock_us, TimePoint now) {
   SITELOG_CHECK(is_ready(), "standby_clock_count={}", offsets_us_.size());
   const std::int64_t steady_us = count_microseconds(now.time_since_epoch());
@@ -92,8 +103,11 @@ std::int64_t LogClock::advance_time(std::int64_t own_clock_us, TimePoint now) {
     time_us = std::max(time_us, steady_us + offsets_us_[index] - kMaxSkewUs);
   }
   // Otherwise one frame from a primary whose clock is a year ahead would expire every write for that year.
-  if (!is_mutated("trust_primary_clock"))
-    time_us = std::min(time_us, steady_us + offsets_us_[count / 2] + kMaxSkewUs);
+  if (!is_mutated("trust_primary_clock")) {
+    const std::int64_t max_offset_us =
+        std::min(offsets_us_[count / 2], find_supported_offset_us(own_clock_us - steady_us));
+    time_us = std::min(time_us, steady_us + max_offset_us + kMaxSkewUs);
+  }
   // Otherwise a write that got EXPIRED could be logged by a successor with a slower clock.
   log_time_us_ = is_mutated("decrease_log_time") ? time_us : std::max(log_time_us_, time_us);
   return log_time_us_;

@@ -14,8 +14,10 @@ namespace sitelog::consensus {
 // 1. Log time never decreases, so one wrong frame is permanent.
 // 2. It is within kMaxSkew of the median of all standbys' clocks, if the reported clocks determine that. The
 //    first frame waits until they do, or until no further report can be expected.
-// 3. Otherwise it is within kMaxSkew of the median of the reported clocks and the primary's. Of two middle
-//    clocks, it exceeds the slower one only as far as the primary's own does.
+// 3. Otherwise it leads by at most kMaxSkew what half of all members' clocks show, or the slowest clock if
+// fewer
+//    answer. So no minority of the members moves it ahead while one correct clock answers.
+// 4. It trails the median of the reported clocks and the primary's by at most kMaxSkew.
 // Within those bounds it is the primary's clock.
 class LogClock {
  public:
@@ -59,6 +61,8 @@ class LogClock {
 
   std::size_t get_standby_count() const { return members_.size() - 1; }
   bool is_median_determined(std::int64_t own_offset_us) const;
+  // Returns the highest offset that half of all members' clocks have reached, or else the lowest known one.
+  std::int64_t find_supported_offset_us(std::int64_t own_offset_us) const;
 
   std::vector<Member> members_;           // The primary's entry stays empty.
   std::vector<std::int64_t> offsets_us_;  // Of the standbys that count, in ascending order.

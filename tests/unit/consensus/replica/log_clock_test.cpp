@@ -58,6 +58,26 @@ TEST_F(LogClockTest, FirstFrameFollowsTheMedianInEveryOrderOfReports) {
   }
 }
 
+TEST_F(LogClockTest, NoMinorityMovesLogTimeAheadWhileACorrectClockAnswers) {
+  for (std::size_t member_count = 3; member_count <= 7; ++member_count) {
+    for (std::size_t answer_count = 2; answer_count <= member_count; ++answer_count) {
+      const std::size_t wrong_count = std::min((member_count - 1) / 2, answer_count - 1);
+      std::vector<std::int64_t> skews(answer_count);
+      std::fill_n(skews.rbegin(), wrong_count, kYear);
+      do {  // The last clock is the primary's.
+        clock_ = LogClock(member_count);
+        for (int round = 0; round < 2; ++round) {
+          now_ += LogClock::kReportTimeout;
+          report_clocks({skews.begin(), skews.end() - 1}, skews.back());
+        }
+        const std::int64_t lead = advance_time(skews.back());
+        EXPECT_TRUE(lead == 0 || lead == 1)
+            << "member_count=" << member_count << " skews=" << testing::PrintToString(skews);
+      } while (std::ranges::next_permutation(skews).found);
+    }
+  }
+}
+
 TEST_F(LogClockTest, DoesNotWaitForASilentMinorityIfTheClocksAgree) {
   for (std::size_t member_count = 2; member_count <= 9; ++member_count) {
     clock_ = LogClock(member_count);

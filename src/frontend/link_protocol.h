@@ -158,8 +158,9 @@ enum class Verdict : std::uint16_t {
   // From kResultLevel on. These had no effect.
   kWouldSplit,  // The transaction has `must_decide`, and would log a record without deciding all its ids.
   // This node lacks log that another node may have. Every state from `position` on is fresh enough.
-  kTrimmed,     // The body starts with the Lsn at which this node's log continues.
-  kUnreadable,  // A write with this verdict is a TRANSFER.RESOLVE that has found a transfer.
+  kTrimmed,       // The body starts with the Lsn at which this node's log continues.
+  kUnreadable,    // A write with this verdict is a TRANSFER.RESOLVE that has found a transfer.
+  kRefusedRetry,  // As kRefused, but the write repeats an id whose record is not confirmed.
 };
 
 struct Reply {

@@ -20,6 +20,9 @@ Verdict classify_request(const Request& request, const consensus::ServingState& 
     return Verdict::kAnswered;
   if (request.lacks_log && link_level >= link::kResultLevel)
     return request.outcome == Request::Outcome::kFailed ? Verdict::kTrimmed : Verdict::kUnreadable;
+  if (!request.is_executed && request.outcome == Request::Outcome::kUnknown &&
+      link_level >= link::kResultLevel)
+    return Verdict::kRefusedRetry;
   if (!request.is_executed) return classify_refusal(request.outcome, state);
   // A lone write that lacks a payload is a TRANSFER.RESOLVE, which the gateway resends without its reply.
   if (request.outcome != Request::Outcome::kUnknown || (request.is_exec && !is_reply_complete(request)))

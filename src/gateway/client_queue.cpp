@@ -278,6 +278,10 @@ void ClientQueue::handle_write_reply(Operation& operation, const link::Reply& re
       operation.unconfirmed_position = reply.position;
       operation.reply = body;
       return;
+    case Verdict::kRefusedRetry:
+      needs_barrier_ = true;  // The client may get UNKNOWN for a record of another connection.
+      operation.may_have_effect |= operation.is_idempotent;
+      [[fallthrough]];
     case Verdict::kRefused:
     case Verdict::kMisrouted:
       return record_refusal(operation, reply, body);
@@ -443,7 +447,9 @@ void ClientQueue::handle_probe_reply(Operation& operation, const link::Reply& re
 void ClientQueue::record_refusal(Operation& operation, const link::Reply& reply, std::string_view body) {
   is_disrupted_ = true;
   // READONLY and REDIRECT name nodes, which mean nothing to a gateway's client.
-  if (!operation.is_probe()) operation.reply = reply.verdict == Verdict::kRefused ? body : "";
+  if (!operation.is_probe())
+    operation.reply =
+        reply.verdict == Verdict::kRefused || reply.verdict == Verdict::kRefusedRetry ? body : "";
 }
 
 void ClientQueue::answer_operation(Operation& operation, const link::Reply& reply, std::string_view body) {

@@ -193,6 +193,14 @@ TEST_F(ClientQueueClusterTest, QueueMayLeaveItsThreadOnlyOnceItsLostWriteIsFence
   EXPECT_TRUE(queue_.is_fenced());
 }
 
+TEST_F(ClientQueueClusterTest, ReadWaitsForTheRecordOfARefusedRetry) {
+  add_command({"TRANSFER", "t", "a", "b", "1"});
+  while (queue_.get_route() != nullptr) answer_attempt({.verdict = Verdict::kRefusedRetry}, "-UNKNOWN\r\n");
+  EXPECT_THAT(take_replies(), testing::StartsWith("-UNKNOWN"));
+  add_command({"TRANSFER.GET", "t"});
+  EXPECT_THAT(attempts_.back().frame, HasSubstr("CHECK"));
+}
+
 TEST_F(ClientQueueClusterTest, DiscardedQueueLastsUntilItsUnconfirmedWriteIsDecided) {
   add_command({"SET", "key", "1"});
   queue_.stop_holding();

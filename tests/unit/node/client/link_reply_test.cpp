@@ -129,6 +129,16 @@ TEST_F(LinkReplyTest, UnconfirmedWritesCarryTheirReplies) {
   }
 }
 
+TEST_F(LinkReplyTest, RefusalSaysWhetherTheIdIsInAnUnconfirmedRecord) {
+  node_.hold_commits();
+  client_.send_lines({"TRANSFER t a b 1"});
+  node_.wait_for_records(1);
+  node_.update_state([](auto& state) { state.write_refusal = "the sites are cut"; });
+  EXPECT_EQ(link_.call({"TRANSFER t a b 1"}).verdict, Verdict::kRefusedRetry);
+  EXPECT_EQ(link_.call({"TRANSFER u a b 1"}).verdict, Verdict::kRefused);
+  EXPECT_EQ(TestLink(node_, FeatureLevel::kInitial).call({"TRANSFER t a b 1"}).verdict, Verdict::kRefused);
+}
+
 TEST_F(LinkReplyTest, ExpiredCoversEveryEarlierRecord) {
   client_.call("SET key first");
   const Position position = get_end_position();

@@ -73,6 +73,9 @@ Settings list_settings(const Config& config) {
   settings["user"] = summarize_tables(config.users, [](const UserConfig& user) {
     return fmt::format("{} {}", user.name, remove_quotes(make_role_codec().encode(user.role)));
   });
+  settings["archive"] = summarize_tables(config.archives, [](const ArchiveConfig& archive) {
+    return fmt::format("{} {}", archive.site, archive.url);
+  });
   return settings;
 }
 

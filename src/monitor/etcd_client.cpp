@@ -187,4 +187,20 @@ Result<std::string> EtcdClient::read_alarm() {
   return alarm;
 }
 
+Result<EtcdMemberList> EtcdClient::list_members() {
+  EtcdMemberList list;
+  const auto accept = [&](const json& response) {
+    list = {response.at("header").value("member_id", "")};
+    for (const json& member : response.value("members", json::array())) {
+      if (member.value("isLearner", false)) continue;
+      list.voters.push_back({member.value("ID", ""), member.value("name", ""),
+                             member.value("clientURLs", std::vector<std::string>{})});
+    }
+    return true;
+  };
+  SITELOG_RETURN_IF_ERROR(
+      call_trusted_cluster("/v3/cluster/member/list", json::object(), Mode::kRead, accept));
+  return list;
+}
+
 }  // namespace sitelog::monitor

@@ -25,6 +25,17 @@ struct EtcdReadResult {
   std::string etcd_cluster_id;
 };
 
+struct EtcdMember {
+  std::string id;
+  std::string name;  // Empty until it has started.
+  std::vector<std::string> client_urls;
+};
+
+struct EtcdMemberList {
+  std::string responder_id;
+  std::vector<EtcdMember> voters;
+};
+
 struct EtcdCondition {
   std::string key;
   // Both its revision and its value must match: a rebuilt etcd reuses revision numbers.
@@ -71,6 +82,7 @@ class EtcdClient {
   Result<> compact_history(std::int64_t revision);
   // Returns why etcd refuses every write, or an empty string if it has raised no alarm.
   Result<std::string> read_alarm();
+  Result<EtcdMemberList> list_members();
 
  private:
   // Reads, unless the last call identified the trusted etcd.

@@ -12,12 +12,15 @@
 namespace sitelog::admin {
 namespace {
 
-Finding check_rule(const rule::Rule& rule, std::string_view source, const std::string& missing_copy = {}) {
+// Without `missing_copy`, nothing is known of the data, and only the rule is judged.
+Finding check_rule(const rule::Rule& rule, std::string_view source,
+                   const std::optional<SiteLossRisk>& missing_copy = {}) {
   std::string risk = find_site_loss_risk(rule);
-  if (risk.empty()) risk = missing_copy;
+  if (risk.empty() && missing_copy) risk = missing_copy->describe();
+  const char* const success_message =
+      missing_copy ? "confirmed writes survive the loss of any one site" : "a commit needs two sites";
   return {risk.empty() ? Severity::kOk : Severity::kWarning, "rule",
-          fmt::format("{} ({}): {}", rule.format(), source,
-                      risk.empty() ? "confirmed writes survive the loss of any one site" : risk)};
+          fmt::format("{} ({}): {}", rule.format(), source, risk.empty() ? success_message : risk)};
 }
 
 // What `sitelog init` would create.

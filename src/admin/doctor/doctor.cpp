@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 
 #include "admin/cluster_client.h"
+#include "base/text.h"
 
 namespace sitelog::admin {
 namespace {
@@ -24,6 +27,38 @@ constexpr auto kChecks =
                           {"process", check_processes}});
 constexpr auto kSeverityNames = std::to_array<std::string_view>({"ok", "warning", "failure"});
 
+// Returns the site of the processes on the host of `address`. It is empty if there are none, or they
+// disagree.
+std::string find_host_site(const config::Config& config, std::string_view address) {
+  const auto is_on_host = [&](std::string_view other) {
+    return equals_ignoring_case(address.substr(0, address.rfind(':')), other.substr(0, other.rfind(':')));
+  };
+  std::set<std::string> sites;
+  const auto add_process = [&](const config::ProcessConfig& process) {
+    if (is_on_host(process.peer_address) || is_on_host(process.client_address)) sites.insert(process.site);
+  };
+  std::ranges::for_each(config.nodes, add_process);
+  std::ranges::for_each(config.monitors, add_process);
+  return sites.size() == 1 ? *sites.begin() : "";
+}
+
+Findings check_etcd_sites(const config::Config& config) {
+  const std::vector<std::string>& endpoints = config.etcd.endpoints;
+  if (endpoints.size() < 3)
+    return {{Severity::kWarning, "etcd", "with fewer than 3 members, the loss of one prevents a failover"}};
+  std::map<std::string, std::size_t> member_counts;
+  for (const std::string& endpoint : endpoints) ++member_counts[find_host_site(config, endpoint)];
+  Findings findings;
+  for (const auto& [site, member_count] : member_counts) {
+    if (site.empty() || 2 * member_count < endpoints.size()) continue;
+    findings.push_back(
+        {Severity::kWarning, "etcd",
+         fmt::format("{} of its {} members are in site {}, so that site's loss prevents a failover",
+                     member_count, endpoints.size(), site)});
+  }
+  return findings;
+}
+
 }  // namespace
 
 Findings check_layout(const config::Config& config) {
@@ -35,10 +70,7 @@ Findings check_layout(const config::Config& config) {
         {Severity::kWarning, "monitors",
          fmt::format("all are in site {}, so its loss prevents a failover", config.monitors.front().site)});
   }
-  if (config.etcd.endpoints.size() < 3) {
-    findings.push_back(
-        {Severity::kWarning, "etcd", "with fewer than 3 members, the loss of one prevents a failover"});
-  }
+  std::ranges::move(check_etcd_sites(config), std::back_inserter(findings));
   if (config.insecure)
     findings.push_back({Severity::kWarning, "insecure", "TLS and passwords are not enforced"});
   return findings;

@@ -41,7 +41,8 @@ Findings check_passwords(const config::Config& config);
 Findings check_disks(const config::Config& config, const std::filesystem::path& fstab_path = "/etc/fstab");
 // Whether a process would listen only on loopback, although other hosts must reach it.
 Findings check_host_names(const config::Config& config);
-// One finding for each etcd endpoint, in their order, or none if this host's certificate may not use etcd.
+// One finding for each etcd endpoint, in their order, and then one for each further member of etcd. Returns
+// none if this host's certificate may not use etcd.
 Findings check_etcd(const config::Config& config);
 // Each node and monitor and, for the administrator, the connections between nodes.
 Findings check_processes(const config::Config& config);

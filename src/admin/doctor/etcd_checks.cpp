@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "admin/cluster_state.h"
 #include "admin/doctor/doctor.h"
@@ -15,6 +16,7 @@ struct EndpointState {
   bool has_record = false;
   std::string alarm;
   Duration read_latency{};
+  monitor::EtcdMemberList members;
 };
 
 Result<EndpointState> probe_endpoint(config::Config config, const std::string& endpoint) {
@@ -25,9 +27,41 @@ Result<EndpointState> probe_endpoint(config::Config config, const std::string& e
   const auto read = client.read_keys({monitor::get_record_key(config.etcd)});
   SITELOG_RETURN_IF_ERROR(read);
   const Duration read_latency = get_time() - start_time;
+  const Result<monitor::EtcdMemberList> members = client.list_members();
+  SITELOG_RETURN_IF_ERROR(members);
   return client.read_alarm().map([&](const std::string& alarm) {
-    return EndpointState{read->etcd_cluster_id, read->entries.front().revision != 0, alarm, read_latency};
+    return EndpointState{read->etcd_cluster_id, read->entries.front().revision != 0, alarm, read_latency,
+                         *members};
   });
+}
+
+// etcd's majority depends on its own list of members. Returns a finding for each member beyond the endpoints.
+Findings list_unlisted_members(std::vector<monitor::EtcdMember> members,
+                               const std::vector<std::string>& endpoints,
+                               const std::vector<Result<EndpointState>>& states) {
+  const auto silent_count = std::ranges::count_if(states, [&](const Result<EndpointState>& state) {
+    return !state || std::ranges::count(members, state->members.responder_id, &monitor::EtcdMember::id) == 0;
+  });
+  std::erase_if(members, [&](const monitor::EtcdMember& member) {
+    return std::ranges::any_of(states, [&](const Result<EndpointState>& state) {
+      return state && state->members.responder_id == member.id;
+    });
+  });
+  // Each endpoint at which no member answered stands for one of the others, preferably one that advertises
+  // it.
+  std::ranges::stable_partition(members, [&](const monitor::EtcdMember& member) {
+    return std::ranges::find_first_of(member.client_urls, endpoints,
+                                      [](const std::string& url, const std::string& endpoint) {
+                                        return url.ends_with("//" + endpoint);
+                                      }) != member.client_urls.end();
+  });
+  Findings findings;
+  for (const monitor::EtcdMember& member : members | std::views::drop(silent_count)) {
+    findings.push_back({Severity::kWarning,
+                        member.name.empty() ? "an unstarted member" : "member " + member.name,
+                        "counts for etcd's majority, but is not among the file's endpoints"});
+  }
+  return findings;
 }
 
 }  // namespace
@@ -58,6 +92,9 @@ Findings check_etcd(const config::Config& config) {
                                       to_fractional_milliseconds(states[index]->read_latency))});
     }
   }
+  if (reference != states.end() && *reference)
+    std::ranges::move(list_unlisted_members((*reference)->members.voters, endpoints, states),
+                      std::back_inserter(findings));
   return findings;
 }
 

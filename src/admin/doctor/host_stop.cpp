@@ -22,6 +22,33 @@ Result<bool> is_same_host(const std::string& left, const std::string& right) {
   });
 }
 
+// Throws if a name cannot be resolved.
+bool has_same_host(const std::vector<std::string>& addresses, const std::string& address) {
+  return std::ranges::any_of(
+      addresses, [&](const std::string& other) { return get_or_throw(is_same_host(other, address)); });
+}
+
+struct AddressPair {
+  std::string peer_address;
+  std::string client_address;  // Can be empty.
+};
+
+// The two addresses of a process are on one host, although they can be in different networks.
+std::vector<std::string> list_host_addresses(const std::string& host_address,
+                                             std::vector<AddressPair> pairs) {
+  std::erase_if(pairs, [](const AddressPair& pair) { return pair.client_address.empty(); });
+  std::vector<std::string> addresses{host_address};
+  while (true) {
+    const auto pair = std::ranges::find_if(pairs, [&](const AddressPair& candidate) {
+      return has_same_host(addresses, candidate.peer_address) ||
+             has_same_host(addresses, candidate.client_address);
+    });
+    if (pair == pairs.end()) return addresses;
+    addresses.insert(addresses.end(), {pair->peer_address, pair->client_address});
+    pairs.erase(pair);
+  }
+}
+
 std::string find_failover_blocker(const ClusterState& state, const HostedProcesses& processes,
                                   const Findings& etcd_findings) {
   if (etcd_findings.empty()) return "a node's certificate cannot check etcd; run this on the operator's host";
@@ -48,6 +75,12 @@ std::string find_failover_blocker(const ClusterState& state, const HostedProcess
 
 Result<HostedProcesses> find_hosted_processes(const ClusterState& state, const config::Config& config,
                                               const std::vector<std::string>& hosts) try {
+  const std::vector<consensus::Member> members = state.list_members(config);
+  std::vector<AddressPair> address_pairs;
+  for (const consensus::Member& member : members)
+    address_pairs.push_back({member.peer_address(), member.client_address()});
+  for (const config::ProcessConfig& monitor : config.monitors)
+    address_pairs.push_back({monitor.peer_address, monitor.client_address});
   HostedProcesses processes;
   for (const std::string& host : hosts) {
     const bool needs_brackets = host.find(':') != std::string::npos && !host.starts_with('[');
@@ -55,13 +88,14 @@ Result<HostedProcesses> find_hosted_processes(const ClusterState& state, const c
     if (!config::parse_address(host_address))
       return make_error(R"(--host: expected a host name or an IP address without a port, got "{}")",
                         make_printable(host));
+    const std::vector<std::string> addresses = list_host_addresses(host_address, address_pairs);
     bool has_process = false;
     const auto is_on_host = [&](const std::string& address) {
-      const bool is_same = get_or_throw(is_same_host(host_address, address));
+      const bool is_same = has_same_host(addresses, address);
       has_process |= is_same;
       return is_same;
     };
-    for (const consensus::Member& member : state.list_members(config)) {
+    for (const consensus::Member& member : members) {
       if (is_on_host(member.peer_address()) && std::ranges::count(processes.nodes, member.name()) == 0)
         processes.nodes.push_back(member.name());
     }

@@ -17,8 +17,9 @@ struct HostedProcesses {
   std::set<std::string> etcd_endpoints;
 };
 
-// An address is on a host if the names are equal, or resolve to a common IP address. Fails for a host that
-// runs nothing, and for a name that cannot be resolved, because either could hide a process.
+// An address is on a host if the names are equal, or resolve to a common IP address, or if the same process
+// has another address on it. Fails for a host that runs nothing, and for a name that cannot be resolved,
+// because either could hide a process.
 Result<HostedProcesses> find_hosted_processes(const ClusterState& state, const config::Config& config,
                                               const std::vector<std::string>& hosts);
 

@@ -42,7 +42,7 @@ std::vector<std::string> list_rule_warnings(const ClusterState& state, const Ope
   const auto primary_index = membership ? membership->find_index(result.primary()) : std::nullopt;
   if (!primary_index) return {};
   std::string risk = find_site_loss_risk(membership->get_rule(), rule::make_node_set(*primary_index));
-  if (risk.empty()) risk = find_missing_site_copy(state, membership->get_rule().get_members());
+  if (risk.empty()) risk = find_missing_site_copy(state, membership->get_rule().get_members()).describe();
   if (risk.empty()) return {};
   return {risk};
 }

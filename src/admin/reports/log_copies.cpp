@@ -1,14 +1,13 @@
 #include "admin/reports/log_copies.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 #include <vector>
 
 #include "admin/sites.h"
 #include "base/text.h"
 #include "consensus/health/ack_forecast.h"
 #include "consensus/health/log_damage.h"
-#include "consensus/health/payload_copies.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -77,74 +76,110 @@ Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const ru
   return is_ack_valid ? std::max(reported_lsn, acked_lsn) : reported_lsn;
 }
 
-// `missing_payloads` has, for each site with the confirmed log, the payloads that all its holders lack.
-std::string describe_single_site_payloads(const std::map<std::string, LsnRanges>& missing_payloads) {
-  LsnRanges lost_ranges{{Lsn{}, Lsn::max()}};
-  for (const auto& [site, ranges] : missing_payloads) lost_ranges = intersect_ranges(lost_ranges, ranges);
+// Without the primary, the nodes' commit LSNs are only a lower bound, which a restart can reset to 0.
+bool is_confirmed_lsn_unknown(const ClusterState& state, const NodeStatus* primary, Lsn confirmed_lsn) {
+  if (primary != nullptr) return false;
+  const bool may_lack_recovery_quorum = state.view.has_recovery_wait() || state.monitor_name.empty();
+  return confirmed_lsn == Lsn{} || (may_lack_recovery_quorum && has_unreachable_member(state));
+}
+
+SiteLossRisk find_single_site_payloads(const consensus::PayloadCopies& copies,
+                                       const consensus::ArchiveEvidence& archive) {
+  const LsnRanges ranges = copies.select_unprotected_log({{Lsn{}, Lsn::max()}});
+  if (ranges.empty()) return {};
+  if (archive.is_unknown())
+    return {"no primary reports whether the archive holds the log that the nodes lack", /*is_unknown=*/true};
+  const bool is_archived = !intersect_ranges(ranges, copies.get_archived_log()).empty();
   constexpr std::string_view kProtection = "balances, outcomes and all newer writes are in two sites";
-  if (!lost_ranges.empty()) {
-    return fmt::format("no current node holds {} of old payloads; {}",
-                       format_rounded_byte_count(count_bytes(lost_ranges)), kProtection);
+  if (const LsnRanges lost_ranges = copies.select_unheld_log(ranges); !lost_ranges.empty()) {
+    return {fmt::format("no current node {}holds {} of old payloads; {}",
+                        is_archived ? "or working archive location " : "",
+                        format_rounded_byte_count(count_bytes(lost_ranges)), kProtection)};
   }
-  for (const auto& [site, own_ranges] : missing_payloads) {
-    LsnRanges ranges{{Lsn{}, Lsn::max()}};
-    for (const auto& [other_site, other_ranges] : missing_payloads) {
-      if (other_site != site) ranges = intersect_ranges(ranges, other_ranges);
-    }
-    if (ranges.empty()) continue;
-    return fmt::format("only site {} holds {} of old payloads, so losing that site loses them; {}", site,
-                       format_rounded_byte_count(count_bytes(ranges)), kProtection);
-  }
-  return "";
+  const auto& [site, site_log] = *std::ranges::max_element(
+      copies.get_site_logs(), {},
+      [&](const auto& entry) { return count_bytes(intersect_ranges(ranges, entry.second)); });
+  return {fmt::format("only site {} holds {} of old payloads, {}so losing that site loses them; {}", site,
+                      format_rounded_byte_count(count_bytes(intersect_ranges(ranges, site_log))),
+                      is_archived ? "counting nodes and working archive locations, " : "", kProtection)};
 }
 
 }  // namespace
 
-std::string find_missing_site_copy(const ClusterState& state, std::span<const rule::Member> members) {
+consensus::ArchiveEvidence find_archive_evidence(const ClusterState& state) {
+  consensus::ArchiveEvidence evidence;
+  std::uint64_t epoch = 0;
+  for (const NodeView& node : state.view.nodes()) {
+    const NodeStatus& status = node.status();
+    evidence.is_configured |= !consensus::get_archive_tables(status).empty();
+    if (status.archive().state().branches().empty()) continue;
+    if (status.epoch() < epoch || node.silence_ms() >= to_milliseconds(consensus::kMaxArchiveStatusAge))
+      continue;
+    evidence.status = &status.archive();
+    epoch = status.epoch();
+  }
+  return evidence;
+}
+
+SiteLossRisk find_missing_site_copy(const ClusterState& state, std::span<const rule::Member> members) {
   const NodeStatus* primary = find_primary_heartbeat(state);
   const Lsn confirmed_lsn = find_confirmed_lsn(state, primary);
-  if (confirmed_lsn == Lsn{}) return "";
-  std::map<std::string, LsnRanges> sites;  // The payloads that each lacks.
+  if (primary != nullptr && confirmed_lsn == Lsn{}) return {};
+  const consensus::ArchiveEvidence archive = find_archive_evidence(state);
+  consensus::PayloadCopies copies(archive);
+  std::set<std::string> sites;  // Those with a node that can continue from the confirmed log.
   for (const rule::Member& member : members) {
     if (find_held_lsn(state, primary, member) < confirmed_lsn) continue;
-    const LsnRanges ranges = consensus::list_missing_payloads(state.get_node(member.name).status());
-    LsnRanges& site_ranges = sites.emplace(member.site, ranges).first->second;
-    site_ranges = intersect_ranges(site_ranges, ranges);
+    sites.insert(member.site);
+    copies.add_node(member.site, state.get_node(member.name).status(), Lsn::max());
   }
-  if (sites.size() >= 2) return describe_single_site_payloads(sites);
   if (sites.empty())
-    return fmt::format("no reachable node holds the confirmed log up to LSN {}", confirmed_lsn);
-  return fmt::format(
-      "no reachable node outside site {} holds the confirmed log up to LSN {}, so losing that site can lose "
-      "confirmed writes",
-      sites.begin()->first, confirmed_lsn);
+    return {fmt::format("no reachable node holds the confirmed log up to LSN {}", confirmed_lsn)};
+  if (sites.size() == 1) {
+    return {
+        fmt::format("no reachable node outside site {} holds the confirmed log up to LSN {}, so losing that "
+                    "site can lose "
+                    "confirmed writes",
+                    *sites.begin(), confirmed_lsn)};
+  }
+  if (is_confirmed_lsn_unknown(state, primary, confirmed_lsn))
+    return {"the nodes that answer cannot tell where the confirmed log ends", /*is_unknown=*/true};
+  return find_single_site_payloads(copies, archive);
 }
 
 std::string find_last_payload_holder(const ClusterState& state, const std::vector<std::string>& names) {
-  std::vector<const NodeStatus*> statuses;
-  for (const rule::Member& member : state.membership->get_rule().get_members()) {
+  const consensus::Membership& membership = *state.membership;
+  std::vector<consensus::SiteNode> remaining_nodes;
+  std::vector<rule::Member> leaving_members;
+  for (const rule::Member& member : membership.get_rule().get_members()) {
     const NodeView& node = state.get_node(member.name);
-    if (node.is_reachable() && std::ranges::count(names, member.name) == 0)
-      statuses.push_back(&node.status());
-  }
-  for (const std::string& name : names) {
-    const NodeView& node = state.get_node(name);
     if (!node.is_reachable()) continue;
-    if (const LsnRanges ranges = consensus::find_last_payload_copies(statuses, &node.status());
-        !ranges.empty()) {
-      return fmt::format("{} holds the last reachable copy of {} of old payloads", name,
-                         format_rounded_byte_count(count_bytes(ranges)));
+    if (std::ranges::count(names, member.name) == 0) {
+      remaining_nodes.push_back({member.site, &node.status()});
+    } else {
+      leaving_members.push_back(member);
     }
+  }
+  const bool keeps_two_sites = consensus::needs_two_sites(
+      membership.get_normal_rule(), membership.find_index(state.view.serving_primary()).value());
+  for (const rule::Member& member : leaving_members) {
+    const auto [ranges, is_last_copy] = consensus::find_endangered_payloads(
+        remaining_nodes, {member.site, &state.get_node(member.name).status()}, find_archive_evidence(state),
+        keeps_two_sites);
+    if (ranges.empty()) continue;
+    return fmt::format("{} holds the last reachable copy{} of {} of old payloads", member.name,
+                       is_last_copy ? "" : " in site " + member.site,
+                       format_rounded_byte_count(count_bytes(ranges)));
   }
   return "";
 }
 
-std::string find_current_site_loss_risk(const ClusterState& state) {
+SiteLossRisk find_current_site_loss_risk(const ClusterState& state) {
   const rule::Rule& rule = state.membership->get_rule();
   const auto primary_index = state.membership->find_index(state.view.record().primary());
   const std::string risk =
       primary_index ? find_site_loss_risk(rule, rule::make_node_set(*primary_index)) : "";
-  return risk.empty() ? find_missing_site_copy(state, rule.get_members()) : risk;
+  return risk.empty() ? find_missing_site_copy(state, rule.get_members()) : SiteLossRisk{risk};
 }
 
 }  // namespace sitelog::admin

@@ -17,6 +17,10 @@ std::string convert_to_lowercase(std::string text) {
   return text;
 }
 
+bool has_log(const consensus::NodeView& node) {
+  return node.is_reachable() && std::max(node.status().verified_lsn(), node.status().flushed_lsn()) != 0;
+}
+
 std::vector<std::string> copy_names(const consensus::NameList& names) { return {names.begin(), names.end()}; }
 
 }  // namespace
@@ -46,6 +50,15 @@ std::string advise_forced_promotion(const consensus::ClusterView& view) {
                (target == nullptr || node.status().verified_lsn() > target->status().verified_lsn())) {
       target = &node;
     }
+  }
+  // Otherwise: the operator promotes an empty node, and writes resume on an empty ledger.
+  if (target != nullptr && unusable_names.empty() && std::ranges::none_of(view.nodes(), has_log)) {
+    const std::string alternative = silent_names.empty() ? ""
+                                                         : fmt::format("start {}; if they are destroyed, ",
+                                                                       fmt::join(silent_names, ", "));
+    return alternative +
+           "no node has any log, so restore the ledger from the archive or a backup; see: sitelog restore "
+           "--help";
   }
   const std::string command = fmt::format("sitelog promote --to {} --accept-data-loss --dry-run",
                                           target == nullptr ? "NODE" : target->name());

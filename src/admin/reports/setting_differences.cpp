@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/feature_level.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/record/cluster_settings.h"
 
 namespace sitelog::admin {
@@ -21,6 +23,9 @@ std::map<std::string, ProcessesByValue> collect_file_values(const consensus::Clu
     if (!process.is_reachable() || !process.status().has_file_settings()) return;
     const consensus::FileSettings& file = process.status().file_settings();
     config::Settings settings = consensus::expand_file_settings(file);
+    // Release 0.4.0 does not report its tables, which would read as a file without any.
+    if (process.status().release().max_level() < get_number(FeatureLevel::kVerifiedCopies))
+      settings.erase(std::string(consensus::kArchiveTablesKey));
     if (file.has_member()) settings.merge(list_addresses(file.member()));
     for (const auto& [key, value] : settings) values_by_key[key][value].push_back(process.name());
   };

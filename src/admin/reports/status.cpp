@@ -83,10 +83,11 @@ void add_rules(const consensus::Membership& membership, Json& json, std::vector<
 
 void add_site_loss_risk(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
   if (state.view.record().primary().empty()) return;
-  const std::string risk = find_current_site_loss_risk(state);
-  json["survives_site_loss"] = risk.empty();
-  json["site_loss_risk"] = risk;
-  rows.push_back({"Site loss:", risk.empty() ? "loses no confirmed write" : "AT RISK: " + risk});
+  const SiteLossRisk risk = find_current_site_loss_risk(state);
+  json["survives_site_loss"] = risk.reason.empty();
+  json["site_loss_risk"] = risk.describe();
+  const std::string label = risk.is_unknown ? "UNKNOWN: " : "AT RISK: ";
+  rows.push_back({"Site loss:", risk.reason.empty() ? "loses no confirmed write" : label + risk.reason});
 }
 
 void add_silence_timeout(const consensus::ClusterRecord& record, config::Config config, Json& json,

@@ -15,6 +15,29 @@ std::uint64_t get_missing_bytes(const NodeStatus* status) {
   return status->log_health().backfill().missing_payload_bytes();
 }
 
+// A location that fails may have been destroyed. Two entries with one id are in one site, and nothing says
+// which.
+bool is_location_confirmed(const ArchiveStatus& status, const ArchiveEntry& entry) {
+  const auto health = std::ranges::find(status.archives(), entry.site(), &ArchiveHealth::site);
+  return health != status.archives().end() && health->error().empty() &&
+         std::ranges::count(status.state().archives(), entry.location_id(), &ArchiveEntry::location_id) == 1;
+}
+
+// Returns the log that `node` may hold. Joined ranges hide what it holds between them, so then its byte count
+// is compared with those of `peers`, which would have to replace it.
+LsnRanges list_possible_log(const PayloadCopies& copies, const SiteNode& node,
+                            std::span<const SiteNode> peers) {
+  if (node.status == nullptr) return {{Lsn{}, Lsn::max()}};
+  const NodeStatus& status = *node.status;
+  const auto lacks_more = [&](const SiteNode& peer) {
+    return get_missing_bytes(peer.status) == 0 || get_missing_bytes(peer.status) > get_missing_bytes(&status);
+  };
+  const bool may_hold_more = count_bytes(list_missing_payloads(status)) != get_missing_bytes(&status) &&
+                             std::ranges::all_of(peers, lacks_more);
+  return subtract_ranges({{Lsn{}, Lsn{status.flushed_lsn()}}},
+                         may_hold_more ? copies.list_trimmed_log(status) : copies.list_absent_log(status));
+}
+
 }  // namespace
 
 void set_missing_payloads(const LsnRanges& ranges, BackfillStatus& status) {
@@ -36,30 +59,101 @@ LsnRanges list_missing_payloads(const NodeStatus& status) {
   return ranges;
 }
 
-LsnRanges find_last_payload_copies(std::span<const NodeStatus* const> remaining_statuses,
-                                   const NodeStatus* leaving_status) {
-  LsnRanges ranges;
-  for (const NodeStatus* status : remaining_statuses)
-    ranges = unite_ranges(ranges, list_missing_payloads(*status));
-  if (ranges.empty()) return ranges;
-  const auto list_held_log = [](const NodeStatus& status, const LsnRanges& missing_payloads) {
-    return subtract_ranges({{Lsn{}, Lsn{status.flushed_lsn()}}}, missing_payloads);
-  };
-  for (const NodeStatus* status : remaining_statuses) {
-    if (!NodeCondition(*status).has_unusable_store() && status->log_conflict().empty() &&
-        !has_repairable_log_damage(*status, remaining_statuses))
-      ranges = subtract_ranges(ranges, list_held_log(*status, list_missing_payloads(*status)));
+LsnRanges list_archived_ranges(const ArchiveState& state, Lsn end_lsn) {
+  const Lsn start_lsn{state.branches(0).base_lsn()};
+  if (start_lsn >= end_lsn) return {};
+  LsnRanges gaps;
+  for (const ArchiveGap& gap : state.gaps()) gaps.push_back({Lsn{gap.begin_lsn()}, Lsn{gap.end_lsn()}});
+  return subtract_ranges({{start_lsn, end_lsn}}, gaps);
+}
+
+std::string get_archive_tables(const NodeStatus& status) {
+  const auto& settings = status.file_settings().settings();
+  const auto setting = std::ranges::find(settings, kArchiveTablesKey, &Setting::key);
+  return setting == settings.end() ? "" : setting->value();
+}
+
+PayloadCopies::PayloadCopies(const ArchiveEvidence& archive) {
+  if (archive.is_unknown()) archived_log_ = {{Lsn{}, Lsn::max()}};
+  if (archive.status == nullptr || archive.is_retired()) return;
+  const ArchiveState& state = archive.status->state();
+  archived_log_ = list_archived_ranges(state, Lsn{state.archived_lsn()});
+  for (const ArchiveEntry& entry : state.archives()) {
+    if (is_location_confirmed(*archive.status, entry))
+      add_copy(entry.site(), list_archived_ranges(state, Lsn{entry.end().lsn()}));
   }
-  if (leaving_status == nullptr) return ranges;
-  // Joined ranges hide what the node holds between them, so then the byte counts decide.
-  LsnRanges missing_payloads = list_missing_payloads(*leaving_status);
-  const auto lacks_more = [&](const NodeStatus* status) {
-    return get_missing_bytes(status) == 0 || get_missing_bytes(status) > get_missing_bytes(leaving_status);
-  };
-  if (count_bytes(missing_payloads) != get_missing_bytes(leaving_status) &&
-      std::ranges::all_of(remaining_statuses, lacks_more))
-    missing_payloads.clear();
-  return intersect_ranges(ranges, list_held_log(*leaving_status, missing_payloads));
+}
+
+void PayloadCopies::add_node(const std::string& site, const NodeStatus& status, Lsn end_lsn) {
+  if (end_lsn > Lsn{}) add_copy(site, subtract_ranges({{Lsn{}, end_lsn}}, list_absent_log(status)));
+}
+
+void PayloadCopies::add_copy(const std::string& site, const LsnRanges& ranges) {
+  LsnRanges& site_log = site_logs_[site];
+  site_log = unite_ranges(site_log, ranges);
+}
+
+LsnRanges PayloadCopies::list_trimmed_log(const NodeStatus& status) const {
+  return subtract_ranges(archived_log_, {{Lsn{status.log_start_lsn()}, Lsn::max()}});
+}
+
+LsnRanges PayloadCopies::list_absent_log(const NodeStatus& status) const {
+  return unite_ranges(list_missing_payloads(status), list_trimmed_log(status));
+}
+
+LsnRanges PayloadCopies::select_unheld_log(const LsnRanges& ranges) const {
+  LsnRanges result = ranges;
+  for (const auto& [site, site_log] : site_logs_) result = subtract_ranges(result, site_log);
+  return result;
+}
+
+LsnRanges PayloadCopies::select_unprotected_log(const LsnRanges& ranges) const {
+  LsnRanges result = ranges;
+  LsnRanges held_log;
+  for (const auto& [site, site_log] : site_logs_) {
+    result = subtract_ranges(result, intersect_ranges(site_log, held_log));
+    held_log = unite_ranges(held_log, site_log);
+  }
+  return result;
+}
+
+bool needs_two_sites(const rule::Rule& rule, std::size_t primary_index) {
+  const rule::NodeSet site_nodes =
+      rule::get_site_nodes(rule.get_members()[primary_index].site, rule.get_members());
+  return !rule.is_satisfied(primary_index, site_nodes & ~rule::make_node_set(primary_index));
+}
+
+EndangeredPayloads find_endangered_payloads(std::span<const SiteNode> remaining_nodes,
+                                            const SiteNode& leaving_node, const ArchiveEvidence& archive,
+                                            bool keeps_two_sites) {
+  PayloadCopies copies(archive);
+  std::vector<const NodeStatus*> statuses;
+  std::ranges::transform(remaining_nodes, std::back_inserter(statuses), &SiteNode::status);
+  LsnRanges ranges;  // The rule covers the other log, on which heartbeats of different ages would disagree.
+  std::vector<SiteNode> site_peers;
+  for (const SiteNode& node : remaining_nodes) {
+    const NodeStatus& status = *node.status;
+    ranges = unite_ranges(ranges, leaving_node.status == nullptr ? list_missing_payloads(status)
+                                                                 : copies.list_absent_log(status));
+    if (node.site == leaving_node.site) site_peers.push_back(node);
+    if (!NodeCondition(status).has_unusable_store() && status.log_conflict().empty() &&
+        !has_repairable_log_damage(status, statuses))
+      copies.add_node(node.site, status, Lsn{status.flushed_lsn()});
+  }
+  const LsnRanges last_copies = copies.select_unheld_log(
+      intersect_ranges(ranges, list_possible_log(copies, leaving_node, remaining_nodes)));
+  if (!last_copies.empty() || !keeps_two_sites) return {last_copies, /*is_last_copy=*/true};
+
+  // Otherwise: the replacements of a site's nodes are voters, the operator retires the old nodes before the
+  // payloads are copied, and the other site is destroyed.
+  ranges = intersect_ranges(ranges, list_possible_log(copies, leaving_node, site_peers));
+  if (const auto site_log = copies.get_site_logs().find(leaving_node.site);
+      site_log != copies.get_site_logs().end())
+    ranges = subtract_ranges(ranges, site_log->second);
+  // `archive set-rule --only-site` is the operator's consent to one copy of the archived log.
+  if (archive.status != nullptr && !archive.status->state().only_site().empty())
+    ranges = subtract_ranges(ranges, copies.get_archived_log());
+  return {copies.select_unprotected_log(ranges)};
 }
 
 }  // namespace sitelog::consensus

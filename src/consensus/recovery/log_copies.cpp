@@ -97,7 +97,7 @@ std::string LogCopies::find_leaving_holder(std::size_t primary_index, NodeSet ho
 Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
   const NodeSet reporters = members_.get_reporters();
   const std::string name = find_leaving_holder(primary_index, reporters);
-  if (name.empty()) return check_leaving_payloads();
+  if (name.empty()) return check_leaving_payloads(primary_index);
   constexpr std::string_view kRisk =
       "may hold confirmed writes that the remaining members do not hold as the rule requires";
   if (const NodeSet corrupt_nodes = find_corrupt_nodes(); corrupt_nodes != 0) {
@@ -120,21 +120,28 @@ Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
 
 // Otherwise: the remaining members are rebuilt and meet the rule, and the operator removes the only node from
 // which they could copy the old payloads.
-Result<> LogCopies::check_leaving_payloads() const {
-  std::vector<const NodeStatus*> statuses;
+Result<> LogCopies::check_leaving_payloads(std::size_t primary_index) const {
+  std::vector<SiteNode> remaining_nodes;
+  ArchiveEvidence archive{context_.peers.find_archive_status()};
   for (const auto& [name, report] : reports_) {
-    if (membership_.find_index(name)) statuses.push_back(report.status);
+    archive.is_configured |= !get_archive_tables(*report.status).empty();
+    if (const auto index = membership_.find_index(name))
+      remaining_nodes.push_back({membership_[*index].site, report.status});
   }
   for (const rule::Member& member : context_.membership.get_rule().get_members()) {
     if (membership_.find_index(member.name) || is_mutated("remove_last_payload_copy")) continue;
     const auto report = reports_.find(member.name);
     const bool is_silent = report == reports_.end();
-    const LsnRanges ranges = find_last_payload_copies(statuses, is_silent ? nullptr : report->second.status);
+    const auto [ranges, is_last_copy] =
+        find_endangered_payloads(remaining_nodes, {member.site, is_silent ? nullptr : report->second.status},
+                                 archive, needs_two_sites(membership_.get_normal_rule(), primary_index));
     if (ranges.empty()) continue;
-    return make_error("node {} may hold the last copy of {} of old payloads; {}", member.name,
-                      format_rounded_byte_count(count_bytes(ranges)),
-                      is_silent ? "first start it, with an empty data directory if its disk is lost"
-                                : "wait until another member has copied them");
+    return make_error(
+        "node {} may hold the last copy{} of {} of old payloads; {}", member.name,
+        is_last_copy ? "" : " in site " + member.site, format_rounded_byte_count(count_bytes(ranges)),
+        is_silent && is_last_copy
+            ? "first start it, with an empty data directory if its disk is lost"
+            : "wait until another member or the archive has them, which `sitelog status` shows");
   }
   return {};
 }

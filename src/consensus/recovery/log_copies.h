@@ -30,11 +30,12 @@ class LogCopies {
   // replaces no copy, because the log that it has applied may be trimmed. Nor does a damaged log.
   std::string find_leaving_holder(std::size_t primary_index, rule::NodeSet holders) const;
   // Fails if such a member would remain even after every reporter had fetched the log, or if a member
-  // that leaves may have the last copy of old payloads.
+  // that leaves may have the last copy of old payloads, or its site's last copy under a rule that needs two
+  // sites.
   Result<> check_leaving_holders(std::size_t primary_index) const;
 
  private:
-  Result<> check_leaving_payloads() const;
+  Result<> check_leaving_payloads(std::size_t primary_index) const;
   rule::NodeSet find_corrupt_nodes() const;
   rule::NodeSet find_damaged_nodes() const;
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/mutation.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
@@ -58,6 +59,12 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
       stored && status.incarnation() == stored->incarnation() && status.sequence() <= stored->sequence())
     return false;
   peer.node_status = status;
+  if (!status.archive().state().branches().empty() &&
+      (status.epoch() >= archive_epoch_ || find_archive_status() == nullptr)) {
+    archive_status_ = status.archive();
+    archive_epoch_ = status.epoch();
+    archive_status_time_ = now_;
+  }
   peer.status_time = peer.silence_start_time = now_;
   // Otherwise a monitor that alone is cut off from a site would start the site-loss rule.
   if (is_mutated("weaken_on_own_view")) return true;
@@ -97,6 +104,10 @@ const PeerTable::Peer* PeerTable::find_peer(const std::string& name) const {
 const NodeStatus* PeerTable::find_last_status(const std::string& name) const {
   const Peer* peer = find_peer(name);
   return peer != nullptr && peer->node_status ? &*peer->node_status : nullptr;
+}
+
+const ArchiveStatus* PeerTable::find_archive_status() const {
+  return archive_status_ && now_ - archive_status_time_ < kMaxArchiveStatusAge ? &*archive_status_ : nullptr;
 }
 
 const NodeStatus* PeerTable::find_node(const std::string& name) const {

@@ -53,6 +53,8 @@ class PeerTable {
   const NodeStatus* find_node(const std::string& name) const;
   const MonitorStatus* find_monitor(const std::string& name) const;
   const NodeStatus* find_last_status(const std::string& name) const;
+  // Returns the last one of any primary, even if its epoch has ended since; or null if it is too old.
+  const ArchiveStatus* find_archive_status() const;
 
   Duration get_reachability_timeout() const { return timeouts_.heartbeat_interval * kMissedHeartbeatLimit; }
   NameList get_reachable_nodes() const;
@@ -96,6 +98,9 @@ class PeerTable {
   TimePoint now_;
   TimePoint timer_start_time_;
   std::map<std::string, Peer> peers_;
+  std::optional<ArchiveStatus> archive_status_;
+  std::uint64_t archive_epoch_ = 0;
+  TimePoint archive_status_time_;
 };
 
 }  // namespace sitelog::consensus

@@ -6,6 +6,7 @@
 #include "admin/reports/audit.h"
 #include "admin/reports/history.h"
 #include "admin/reports/status.h"
+#include "admin/reports/trimmed_log_check.h"
 #include "admin/reports/verify.h"
 #include "admin/reports/view_check.h"
 #include "admin/upgrade/upgrade_status.h"
@@ -49,9 +50,11 @@ void add_verify_command(CLI::App& application) {
   CLI::App& command = add_cluster_report_command(
       application, "verify", "Compare all replicas at one position and check that money is conserved",
       [timeout, allows_damaged_log](const ClusterClient& client, const ClusterState& state) {
-        return admin::compare_digests(admin::fetch_digests(client, state.view.record().configuration(),
-                                                           parse_duration(*timeout).value(),
-                                                           *allows_damaged_log));
+        const Duration duration = parse_duration(*timeout).value();
+        admin::Report report = admin::compare_digests(
+            admin::fetch_digests(client, state.view.record().configuration(), duration, *allows_damaged_log));
+        admin::add_trimmed_log_check(client, duration, *allows_damaged_log, report);
+        return report;
       });
   command.add_flag("--allow-damaged-log", *allows_damaged_log,
                    "Omit the frames that are damaged on every member");

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import subprocess
 import threading
 
 from ..gateway.support import DelayingProxy
@@ -33,6 +34,25 @@ def test_can_stop_refuses_a_host_that_the_majority_of_etcd_needs(cluster, tmp_pa
         result = check_host("127.0.0.2")
     assert result.returncode == 1
     assert "etcd would have no majority" in result.stdout and f"{proxy_address} would stop" in result.stdout
+
+
+def test_can_stop_counts_a_member_of_etcd_that_the_file_lacks(cluster, tmp_path):
+    etcd_address = cluster.get_address("etcd2")
+    proxy_address = etcd_address.replace("127.0.0.1", "127.0.0.2")
+    config_path = write_config(cluster, tmp_path, etcd_address, proxy_address)
+
+    def check_host():
+        return run_sitelog("member", "can-stop", "--host", "127.0.0.2", "--config", config_path, check=False)
+
+    # etcd refuses a new member until the others have been connected for 5 s.
+    command = ["etcdctl", "--endpoints", etcd_address, "member", "add", "etcd4",
+               "--peer-urls=" + "http://" + etcd_address.replace("127.0.0.1", "127.0.0.3")]
+    with contextlib.closing(DelayingProxy(proxy_address, etcd_address)):
+        wait_until(lambda: check_host().returncode == 0, "the host of etcd2 can stop")
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0,
+                   "etcd has a fourth member", interval=0.5)
+        wait_until(lambda: "an unstarted member is unusable" in check_host().stdout,
+                   "the host of etcd2 cannot stop")
 
 
 def test_doctor_names_a_missing_json_gateway(cluster, tmp_path):

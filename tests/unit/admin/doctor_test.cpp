@@ -51,6 +51,17 @@ TEST_F(DoctorTest, WarnsAboutSinglePointsOfFailure) {
   EXPECT_THAT(list_subjects(check_cluster(config), Severity::kWarning), ElementsAre("rule"));
 }
 
+TEST_F(DoctorTest, WarnsIfOneSiteHasTheMajorityOfEtcd) {
+  config.nodes = {{{"main1", "main", "a:1", "a-service:2"}},
+                  {{"main2", "main", "b:1", "b:2"}},
+                  {{"dr1", "dr", "c:1", "c:2"}}};
+  config.monitors = {{"monitor1", "main", "a:3", "a:4"}, {"monitor2", "dr", "c:3", "c:4"}};
+  config.etcd.endpoints = {"a-service:5", "c:5", "witness:5"};
+  EXPECT_THAT(check_layout(config), IsEmpty());
+  config.etcd.endpoints.back() = "b:5";
+  EXPECT_THAT(list_subjects(check_layout(config), Severity::kWarning), ElementsAre("etcd"));
+}
+
 TEST_F(DoctorTest, FindsEachKindOfBadCertificate) {
   const fs::path& tls_directory = config.tls->directory;
   issue_certificates(*config.tls);

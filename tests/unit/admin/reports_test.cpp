@@ -10,11 +10,14 @@
 #include "admin/reports/audit.h"
 #include "admin/reports/explain.h"
 #include "admin/reports/history.h"
+#include "admin/reports/recovery_wait.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
 #include "admin/reports/view_check.h"
 #include "consensus/health/ack_forecast.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/quorum/view.h"
+#include "consensus/record/cluster_settings.h"
 
 namespace sitelog::admin {
 namespace {
@@ -175,6 +178,125 @@ TEST_F(ReportTest, UnreachableMemberMayHaveTheOnlyIntactLog) {
   EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], true);
   nodes.erase(nodes.begin() + 4);
   EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], false);
+}
+
+TEST_F(ReportTest, SiteLossIsUnknownWhileTheConfirmedLsnIs) {
+  record.set_primary("main1");
+  nodes.front().status.clear_primary();
+  EXPECT_THAT(report_status(make_state(), config, "f").text, HasSubstr("UNKNOWN: the nodes that answer"));
+  for (consensus::NodeState& node : nodes) node.status.set_commit_lsn(100);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], true);
+  nodes.erase(nodes.begin() + 1, nodes.begin() + 5);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], false);
+}
+
+TEST_F(ReportTest, CanStopKeepsOldPayloadsInTwoSites) {
+  consensus::set_missing_payloads({{Lsn{}, Lsn{kMiB}}},
+                                  *nodes.back().status.mutable_log_health()->mutable_backfill());
+  EXPECT_THAT(report_can_stop(make_state(), {"dr1"})->text, HasSubstr("last reachable copy in site dr"));
+  EXPECT_TRUE(report_can_stop(make_state(), {"dr2", "main2"})->is_success);
+}
+
+TEST_F(ReportTest, HostHasEveryAddressOfItsProcesses) {
+  config.nodes = {{{"main1", "main", "127.0.1.1:1", "127.0.2.1:2"}},
+                  {{"dr1", "dr", "127.0.1.2:1", "127.0.2.2:2"}}};
+  config.monitors = {{"monitor1", "dr", "127.0.1.2:3", "127.0.1.2:4"}};
+  config.etcd.endpoints = {"127.0.2.1:5", "127.0.2.2:5"};
+  for (const char* host : {"127.0.1.2", "127.0.2.2"}) {
+    const HostedProcesses processes = get_or_throw(find_hosted_processes({}, config, {host}));
+    EXPECT_THAT(processes.nodes, testing::ElementsAre("dr1"));
+    EXPECT_THAT(processes.monitors, testing::ElementsAre("monitor1"));
+    EXPECT_THAT(processes.etcd_endpoints, testing::ElementsAre("127.0.2.2:5"));
+  }
+}
+
+TEST_F(ReportTest, EmptyNodesAreRestoredAndNotPromoted) {
+  for (consensus::NodeState& node : nodes) node.status.Clear();
+  EXPECT_THAT(advise_forced_promotion(make_state().view), HasSubstr("sitelog restore"));
+  nodes[4].status.set_verified_lsn(100);
+  EXPECT_THAT(advise_forced_promotion(make_state().view), HasSubstr("sitelog promote --to dr1"));
+}
+
+// Every node has trimmed the first half of the log, which both locations hold.
+class ArchiveReportTest : public ReportTest {
+ protected:
+  ArchiveReportTest() {
+    record.set_primary("main1");
+    config.archives = {{"main", "file:///main"}, {"dr", "file:///dr"}};
+    for (consensus::NodeState& node : nodes) {
+      node.status.set_commit_lsn(kEndLsn);
+      node.status.set_log_start_lsn(kEndLsn / 2);
+      node.status.mutable_release()->set_max_level(2);
+      set_archive_tables(config.archives, node.status);
+    }
+    consensus::ArchiveState& state = *get_archive().mutable_state();
+    state.add_branches();
+    state.set_archived_lsn(kEndLsn);
+    for (const char* site : {"main", "dr"}) {
+      consensus::ArchiveEntry& entry = *state.add_archives();
+      entry.set_site(site);
+      entry.set_location_id(site);
+      entry.set_uploader(std::string(site) + "2");
+      entry.mutable_end()->set_lsn(kEndLsn);
+      get_archive().add_archives()->set_site(site);
+    }
+  }
+
+  static void set_archive_tables(const std::vector<config::ArchiveConfig>& tables,
+                                 consensus::NodeStatus& status) {
+    config::Config node_config;
+    node_config.archives = tables;
+    *status.mutable_file_settings() = consensus::make_file_settings(node_config, "");
+  }
+
+  consensus::ArchiveStatus& get_archive() { return *nodes.front().status.mutable_archive(); }
+  Json get_status() { return report_status(make_state(), config, "f").json; }
+  std::string get_risk() { return get_status().at("site_loss_risk"); }
+};
+
+TEST_F(ArchiveReportTest, TrimmedLogNeedsWorkingLocationsInTwoSites) {
+  EXPECT_EQ(get_risk(), "");
+  get_archive().mutable_archives(1)->set_error("no such bucket");
+  EXPECT_THAT(get_risk(), HasSubstr("only site main holds 500"));
+  get_archive().mutable_archives(1)->clear_error();
+  get_archive().mutable_state()->mutable_archives(1)->mutable_end()->set_lsn(400 * kMiB);
+  EXPECT_THAT(get_risk(), HasSubstr("only site main holds 100"));
+  nodes.back().status.set_log_start_lsn(400 * kMiB);
+  EXPECT_EQ(get_risk(), "");
+  get_archive().mutable_archives(0)->set_error("no such bucket");
+  get_archive().mutable_archives(1)->set_error("no such bucket");
+  EXPECT_THAT(get_risk(), HasSubstr("no current node or working archive location holds 400"));
+}
+
+TEST_F(ArchiveReportTest, TrimmedLogIsUnknownWithoutTheArchiveStatus) {
+  nodes.front().status.clear_archive();
+  EXPECT_THAT(get_risk(), HasSubstr("unknown"));
+  EXPECT_EQ(get_status().at("survives_site_loss"), false);
+}
+
+TEST_F(ArchiveReportTest, StoppedArchiveMattersUntilItsTablesAreRemoved) {
+  get_archive().mutable_state()->set_is_stopped(true);
+  get_archive().clear_archives();
+  EXPECT_NE(get_risk(), "");
+  for (consensus::NodeState& node : nodes) set_archive_tables({}, node.status);
+  EXPECT_EQ(get_risk(), "");
+}
+
+TEST_F(ArchiveReportTest, OnlyNodeWithTheLogOfALostArchiveCannotStop) {
+  nodes[1].status.set_log_start_lsn(0);
+  EXPECT_TRUE(report_can_stop(make_state(), {"main2"})->is_success);
+  for (consensus::ArchiveHealth& health : *get_archive().mutable_archives())
+    health.set_error("no such bucket");
+  EXPECT_THAT(report_can_stop(make_state(), {"main2"})->text, HasSubstr("the last reachable copy of 500"));
+  EXPECT_TRUE(report_can_stop(make_state(), {"main3"})->is_success);
+}
+
+TEST_F(ArchiveReportTest, DifferingTablesAreReportedUnlessTheReleaseOmitsThem) {
+  EXPECT_THAT(get_status().at("setting_differences"), testing::IsEmpty());
+  set_archive_tables({}, nodes[2].status);
+  EXPECT_THAT(get_status().at("setting_differences").dump(), HasSubstr(R"("[]":["main3"])"));
+  nodes[2].status.mutable_release()->set_max_level(1);
+  EXPECT_THAT(get_status().at("setting_differences"), testing::IsEmpty());
 }
 
 TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "consensus/health/payload_copies.h"
 #include "consensus/recovery/operation_check.h"
 #include "consensus/recovery/recovery_routing.h"
 #include "test_records.h"
@@ -428,6 +429,49 @@ class DamagedLogRemovalTest : public RecoveryPlanTest {
     return plan ? "accepted" : plan.error().message;
   }
 };
+
+class PayloadRemovalTest : public DamagedLogRemovalTest {
+ protected:
+  void set_missing_log(const std::string& name, const LsnRanges& ranges) {
+    set_missing_payloads(ranges, *statuses_.at(name).mutable_log_health()->mutable_backfill());
+  }
+};
+
+TEST_F(PayloadRemovalTest, SiteKeepsItsLastCopyOfOldPayloads) {
+  set_missing_log("dr2", {{Lsn{10}, Lsn{50}}});
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("the last copy in site dr of 40"));
+  for (const char* name : {"dr2", "main4"}) EXPECT_EQ(check_removal(name), "accepted");
+  set_missing_log("dr1", {{Lsn{}, Lsn{50}}});
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+  statuses_.erase("dr1");
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("the last copy in site dr"));
+}
+
+TEST_F(PayloadRemovalTest, RuleWithinOneSiteNeedsOnlyOneCopy) {
+  set_missing_log("dr2", {{Lsn{10}, Lsn{50}}});
+  config_.rule = "ANY 1 OF standbys";
+  record_.mutable_configuration()->set_rule(config_.rule);
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+}
+
+TEST_F(PayloadRemovalTest, OnlyAWorkingLocationReplacesTheLastUntrimmedNodeOfItsSite) {
+  statuses_.at("dr2").set_log_start_lsn(50);
+  ArchiveStatus& archive = *statuses_.at("main1").mutable_archive();
+  archive.mutable_state()->add_branches();
+  archive.mutable_state()->set_archived_lsn(50);
+  ArchiveEntry& entry = *archive.mutable_state()->add_archives();
+  entry.set_site("dr");
+  entry.mutable_end()->set_lsn(50);
+  archive.add_archives()->set_site("dr");
+  send_status("main1");
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+
+  archive.mutable_archives(0)->set_error("no such bucket");
+  send_status("main1");
+  statuses_.at("main1").clear_archive();  // As in the answer to a fence.
+  send_status("main1");
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("the last copy in site dr"));
+}
 
 TEST_F(DamagedLogRemovalTest, LastIntactRemoteMemberStaysUntilTheOtherIsRepaired) {
   for (const char* repair_error : {"", "the disk did not keep the repair"}) {

@@ -1,0 +1,120 @@
+#include "admin/reports/trimmed_log_check.h"
+
+#include <future>
+#include <thread>
+
+#include "admin/reports/log_copies.h"
+#include "archive/format/stored_log.h"
+#include "archive/state/archive_state.h"
+#include "base/system.h"
+#include "base/text.h"
+#include "node/archive/site_locations.h"
+
+namespace sitelog::admin {
+namespace {
+
+// A new primary reports the archive only after its first commit.
+constexpr Duration kArchiveStatusTimeout = 5s;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRequestTimeout = 10s;
+
+struct SearchResult {
+  std::uint64_t trimmed_bytes = 0;
+  LsnRanges missing_log;
+  std::vector<std::string> errors;  // With one, `missing_log` may exist after all.
+};
+
+Result<ClusterState> wait_for_archive_status(const ClusterClient& client) {
+  const TimePoint deadline = get_time() + kArchiveStatusTimeout;
+  while (true) {
+    Result<ClusterState> state = fetch_initialized_state(client).and_then(
+        [&](const ClusterState& view_state) { return update_state(view_state, fetch_node_states(client)); });
+    if (!state || !find_archive_evidence(*state).is_unknown() || get_time() >= deadline) return state;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+LsnRanges list_log_on_no_node(const ClusterState& state, const consensus::ArchiveEvidence& evidence) {
+  const consensus::PayloadCopies copies(evidence);
+  LsnRanges ranges = copies.get_archived_log();
+  for (const consensus::NodeView& node : state.view.nodes()) {
+    const consensus::NodeStatus& status = node.status();
+    if (status.flushed_lsn() != 0) ranges = intersect_ranges(ranges, copies.list_trimmed_log(status));
+  }
+  return ranges;
+}
+
+// Asks each location only for what the earlier ones lack.
+void search_locations(const config::Config& config, const archive::ArchiveState& state,
+                      const std::stop_token& stop_token, SearchResult& result) {
+  const auto locations = node::open_site_locations(config, /*own_site=*/"", kRequestTimeout);
+  if (!locations) return result.errors.push_back(locations.error().message);
+  if (locations->empty()) return result.errors.push_back("this file has no [[archive]] table");
+  std::vector<archive::Branch> lineage;
+  for (int index = state.branches_size() - 1; index >= 0; --index)
+    lineage.push_back(archive::make_branch(state, index));
+  const archive::ScanOptions options{
+      .stop_token = stop_token,
+      .gaps = subtract_ranges({{Lsn{}, Lsn::max()}}, archive::list_object_ranges(state))};
+  for (const archive::SiteLocation& location : *locations) {
+    if (result.missing_log.empty()) return;
+    const Result<LsnRanges> stored_log =
+        archive::StoredLogScanner({location.store}, options)
+            .list_stored_log(lineage, {result.missing_log.front().begin, result.missing_log.back().end});
+    if (stored_log) {
+      result.missing_log = subtract_ranges(result.missing_log, *stored_log);
+    } else {
+      result.errors.push_back(stop_token.stop_requested() ? "--timeout has passed"
+                                                          : stored_log.error().message);
+    }
+  }
+}
+
+Result<SearchResult> search_trimmed_log(const ClusterClient& client, Duration timeout) {
+  const Result<ClusterState> state = wait_for_archive_status(client);
+  SITELOG_RETURN_IF_ERROR(state);
+  const consensus::ArchiveEvidence evidence = find_archive_evidence(*state);
+  SearchResult result{.missing_log = list_log_on_no_node(*state, evidence)};
+  if (result.missing_log.empty()) return result;
+  if (evidence.is_unknown()) return make_error("no primary reports what is archived");
+  result.trimmed_bytes = count_bytes(result.missing_log);
+  std::stop_source stop_source;
+  std::future<void> search = std::async(std::launch::async, [&] {
+    search_locations(client.get_config(), evidence.status->state(), stop_source.get_token(), result);
+  });
+  if (search.wait_for(timeout) == std::future_status::timeout) stop_source.request_stop();
+  search.get();
+  return result;
+}
+
+// Empty if the archive has all of the log.
+std::string describe_problem(const Result<SearchResult>& result) {
+  if (!result) return "the archived payloads are not verified: " + result.error().message;
+  if (result->missing_log.empty()) return "";
+  const std::string log = fmt::format("{} of trimmed log between LSN {} and {}",
+                                      format_rounded_byte_count(count_bytes(result->missing_log)),
+                                      result->missing_log.front().begin, result->missing_log.back().end);
+  if (result->errors.empty()) return "no node and no archive location has " + log;
+  return fmt::format("it is unknown whether the archive has {}: {}", log, fmt::join(result->errors, "; "));
+}
+
+}  // namespace
+
+void add_trimmed_log_check(const ClusterClient& client, Duration timeout, bool allows_lost_log,
+                           Report& report) {
+  const Result<SearchResult> result = search_trimmed_log(client, timeout);
+  const std::string problem = describe_problem(result);
+  report.json["trimmed_log_problem"] = make_optional_string(problem);
+  if (!problem.empty()) {
+    report.text += fmt::format("{}: {}\n", allows_lost_log ? "WARNING" : "FAILED", problem);
+    report.is_success &= allows_lost_log;
+    report.json["ok"] = report.is_success;
+  } else if (result->trimmed_bytes != 0) {
+    report.text += fmt::format(
+        "The archive has the objects of the {} that every node has trimmed. `sitelog archive verify` checks "
+        "their content.\n",
+        format_rounded_byte_count(result->trimmed_bytes));
+  }
+}
+
+}  // namespace sitelog::admin

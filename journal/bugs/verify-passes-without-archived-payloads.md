@@ -6,7 +6,7 @@
 
 **Cause.** Each node skips archived payloads, and nothing checked them in its place.
 
-**Fix.** `verify` looks for the objects of the log that no node has, with the scanner that a restore uses. It fails if they are missing, or if it cannot tell.
+**Fix.** `verify` looks for the objects of the log that no node has, with the scanner that a restore uses. It fails if they are missing, or if it cannot tell. The first version also failed for trimmed log without an unexpired payload, as after a restore from a backup alone. So each node now reports its first archived payload, and the search starts there.
 
 **Test.** `test_reports_notice_the_loss_of_trimmed_log`.
 

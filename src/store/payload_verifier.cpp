@@ -44,7 +44,10 @@ PayloadVerifier::PayloadVerifier(const Database& database, Lsn end_lsn, LsnRange
 void PayloadVerifier::add_reference(const PayloadReference& payload) {
   if (payload.size == 0 || payload.address < state_.payload_expiry_lsn) return;
   ++payload_count_;
-  if (contains_address(state_.archive.ranges, payload.address)) return;  // `archive verify` checks it.
+  if (contains_address(state_.archive.ranges, payload.address)) {
+    first_archived_address_ = std::min(first_archived_address_, payload.address);
+    return;
+  }
   if (!is_kept_in_log(payload.address)) {
     hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
     return;

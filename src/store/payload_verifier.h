@@ -17,6 +17,8 @@ class PayloadVerifier {
   PayloadVerifier(const Database& database, Lsn end_lsn, LsnRanges damaged_log = {});
 
   void add_reference(const PayloadReference& payload);
+  // Of the references that it leaves to the archive; Lsn::max() if there is none.
+  Lsn get_first_archived_address() const { return first_archived_address_; }
 
   // Blocks. Returns the number of payloads that it covered.
   Result<std::uint64_t> verify_payloads(const std::stop_token& stop_token);
@@ -34,6 +36,7 @@ class PayloadVerifier {
   const LsnRanges damaged_log_;
   std::vector<LsnRange> log_ranges_;
   std::uint64_t payload_count_ = 0;
+  Lsn first_archived_address_ = Lsn::max();
   std::optional<Lsn> last_missing_address_;
   // By address interval: the hashes of the references to stored payloads, minus those of the payloads found.
   std::map<std::uint64_t, std::uint64_t> hash_sums_;

@@ -70,11 +70,18 @@ void search_locations(const config::Config& config, const archive::ArchiveState&
   }
 }
 
-Result<SearchResult> search_trimmed_log(const ClusterClient& client, Duration timeout) {
+Result<SearchResult> search_trimmed_log(const ClusterClient& client,
+                                        const std::vector<ReplicaDigest>& replicas, Duration timeout) {
+  Lsn start_lsn = Lsn::max();
+  for (const auto& [name, digest] : replicas) {
+    if (digest) start_lsn = std::min(start_lsn, Lsn{digest->first_archived_payload_lsn()});
+  }
+  if (start_lsn == Lsn::max()) return SearchResult{};
   const Result<ClusterState> state = wait_for_archive_status(client);
   SITELOG_RETURN_IF_ERROR(state);
   const consensus::ArchiveEvidence evidence = find_archive_evidence(*state);
-  SearchResult result{.missing_log = list_log_on_no_node(*state, evidence)};
+  SearchResult result{.missing_log =
+                          intersect_ranges(list_log_on_no_node(*state, evidence), {{start_lsn, Lsn::max()}})};
   if (result.missing_log.empty()) return result;
   if (evidence.is_unknown()) return make_error("no primary reports what is archived");
   result.trimmed_bytes = count_bytes(result.missing_log);
@@ -100,9 +107,9 @@ std::string describe_problem(const Result<SearchResult>& result) {
 
 }  // namespace
 
-void add_trimmed_log_check(const ClusterClient& client, Duration timeout, bool allows_lost_log,
-                           Report& report) {
-  const Result<SearchResult> result = search_trimmed_log(client, timeout);
+void add_trimmed_log_check(const ClusterClient& client, const std::vector<ReplicaDigest>& replicas,
+                           Duration timeout, bool allows_lost_log, Report& report) {
+  const Result<SearchResult> result = search_trimmed_log(client, replicas, timeout);
   const std::string problem = describe_problem(result);
   report.json["trimmed_log_problem"] = make_optional_string(problem);
   if (!problem.empty()) {

@@ -173,6 +173,7 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
   digest.set_key_count(state_digest->row_count);
   digest.set_account_count(ledger_check.get_account_count());
   digest.set_payload_count(*payload_count);
+  digest.set_first_archived_payload_lsn(payloads.get_first_archived_address().get_offset());
   digest.set_damaged_log_bytes(count_bytes(omitted_log_));
   digest.set_balance_sum(fmt::to_string(ledger_check.get_balance_sum()));
   digest.set_opening_balance_sum(fmt::to_string(ledger_check.get_opening_balance_sum()));

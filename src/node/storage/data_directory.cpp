@@ -87,11 +87,16 @@ std::string DataDirectory::get_corruption_description() const {
 
 bool DataDirectory::has_store_failed() const { return has_store_failed_ && get_time() >= reopen_time_; }
 
+bool DataDirectory::is_store_unwritable() const {
+  return storage_->has_store() && !is_store_corrupt_ && (has_store_failed_ || is_checkpoint_failing_);
+}
+
 NodeStorage::StoreResult DataDirectory::open_store(const config::StorageConfig& config) {
   store::RocksDbOptions store_options = make_store_options(config, path_);
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
   store_options.on_write_failure = [this] { has_store_failed_ = true; };
+  store_options.on_checkpoint_attempt = [this](bool is_written) { is_checkpoint_failing_ = !is_written; };
   store_options.merge_wait_timeout = kMergeWaitTimeout;
   Result<> deletion_check;
   store_options.check_deletion = [&](const store::StorageState& state, const auto& unlisted_paths) {
@@ -174,7 +179,7 @@ void DataDirectory::move_data_aside(const std::string& reason) {
     get_or_throw(file_system.sync_directory(path_));
   }
   corruption_description_.clear();
-  is_store_corrupt_ = has_store_failed_ = false;
+  is_store_corrupt_ = has_store_failed_ = is_checkpoint_failing_ = false;
 }
 
 }  // namespace sitelog::node

@@ -39,6 +39,9 @@ class DataDirectory {
   std::string get_corruption_description() const;  // Printable. Empty unless the store is corrupt.
   // Whether the store refuses writes or did not open, and it is time to open it again.
   bool has_store_failed() const;
+  // Any thread. Whether the last write of an open store has failed. A corrupt store is replaced instead,
+  // which needs a disk that accepts the copy.
+  bool is_store_unwritable() const;
 
  private:
   void load_corruption();
@@ -57,6 +60,7 @@ class DataDirectory {
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;
   std::atomic<bool> has_store_failed_ = false;
+  std::atomic<bool> is_checkpoint_failing_ = false;
   TimePoint reopen_time_;
   std::unique_ptr<store::Storage> store_;  // Null unless `storage_` uses it.
   std::unique_ptr<NodeStorage> storage_;

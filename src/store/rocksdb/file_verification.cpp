@@ -148,7 +148,15 @@ rocksdb::Status verify_table_file(const std::shared_ptr<rocksdb::FileSystem>& fi
   read_options.readahead_size = kReadBytes;
   rocksdb::SstFileReader reader(options);
   const rocksdb::Status status = reader.Open(path);
-  return status.ok() ? reader.VerifyChecksum(read_options) : status;
+  if (!status.ok()) return status;
+  // No checksum covers this property of an ingested file, and RocksDB checks it only when the store opens.
+  // Ingestion never writes it.
+  const auto properties = reader.GetTableProperties();
+  const auto sequence = properties->user_collected_properties.find("rocksdb.external_sst_file.global_seqno");
+  if (sequence != properties->user_collected_properties.end() &&
+      sequence->second != std::string(sizeof(std::uint64_t), '\0'))
+    return rocksdb::Status::Corruption(path.native(), "its global sequence number is not 0");
+  return reader.VerifyChecksum(read_options);
 }
 
 }  // namespace

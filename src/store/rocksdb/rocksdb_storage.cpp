@@ -240,7 +240,9 @@ class RocksDbStorage final : public Storage {
     CheckpointBuffer::Callbacks callbacks{
         .write_checkpoint =
             [this](const Generation& generation, const CheckpointBuffer::PacingFunction& pace) {
-              return writer_->write_checkpoint(generation, pace).map([&] {
+              const Result<> written = writer_->write_checkpoint(generation, pace);
+              if (options_.on_checkpoint_attempt) options_.on_checkpoint_attempt(written.has_value());
+              return written.map([&] {
                 update_excess_run_count();
                 delete_expired_payloads(generation.get_end_state());
               });

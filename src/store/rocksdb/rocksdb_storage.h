@@ -40,6 +40,8 @@ struct RocksDbOptions {
   // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
   // still work, but no checkpoint does until the store is opened again, at its durable state.
   std::function<void()> on_write_failure;
+  // Optional. Called on any thread after each attempt to write a checkpoint. A failed one is repeated.
+  std::function<void(bool is_written)> on_checkpoint_attempt;
   std::uint64_t min_free_bytes = 0;  // A compaction waits if it would leave less disk space.
   bool use_direct_reads = false;     // Bypasses the page cache.
   // A write that has waited this long for merges fails, so that its thread can be stopped. Unset: no limit.

@@ -51,9 +51,10 @@ void add_verify_command(CLI::App& application) {
       application, "verify", "Compare all replicas at one position and check that money is conserved",
       [timeout, allows_damaged_log](const ClusterClient& client, const ClusterState& state) {
         const Duration duration = parse_duration(*timeout).value();
-        admin::Report report = admin::compare_digests(
-            admin::fetch_digests(client, state.view.record().configuration(), duration, *allows_damaged_log));
-        admin::add_trimmed_log_check(client, duration, *allows_damaged_log, report);
+        const std::vector<admin::ReplicaDigest> replicas =
+            admin::fetch_digests(client, state.view.record().configuration(), duration, *allows_damaged_log);
+        admin::Report report = admin::compare_digests(replicas);
+        admin::add_trimmed_log_check(client, replicas, duration, *allows_damaged_log, report);
         return report;
       });
   command.add_flag("--allow-damaged-log", *allows_damaged_log,

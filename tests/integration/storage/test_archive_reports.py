@@ -1,13 +1,17 @@
 """The reports count the archive's locations. The unit tests of the module admin have more cases."""
 
-from ..support.polling import wait_until
-from ..support.storage import write_transfers
+from ..support.storage import get_lsn, write_transfers
 from .test_archive import NO_LOCAL_LOG, list_log_objects, wait_until_trimmed
 
 
 def test_reports_notice_the_loss_of_trimmed_log(make_cluster):
     cluster = make_cluster("--archive", settings=NO_LOCAL_LOG)
-    wait_until_trimmed(cluster, write_transfers(cluster.connect_primary(), "old", mebibytes=18))
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=18)
+    wait_until_trimmed(cluster, positions)
+
+    def delete_first_payload(site):
+        lsn = get_lsn(positions["old-0"])
+        next(path for path in list_log_objects(cluster, site) if int(path.name) >= lsn).unlink()
 
     def wait_for_risk(text):
         cluster.wait_for_status(lambda status: text in status["site_loss_risk"], f"status says {text!r}")
@@ -23,9 +27,8 @@ def test_reports_notice_the_loss_of_trimmed_log(make_cluster):
     (cluster.directory / "unmounted").rename(location)
     wait_until_safe()
 
-    wait_until(lambda: len(list_log_objects(cluster, "main")) > 1, "the archive has several objects")
-    list_log_objects(cluster, "main")[0].unlink()
+    delete_first_payload("main")
     cluster.run_admin_command("verify")
-    list_log_objects(cluster, "dr")[0].unlink()
+    delete_first_payload("dr")
     result = cluster.run_admin_command("verify", check=False)
     assert result.returncode == 1 and "no node and no archive location has" in result.stdout

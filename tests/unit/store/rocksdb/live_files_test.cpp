@@ -202,6 +202,21 @@ TEST_F(LiveFilesTest, VerificationFindsAFlippedBitInEveryBlockOfATableFile) {
   EXPECT_TRUE(verify_store_file(table_path, ".sst"));
 }
 
+TEST_F(LiveFilesTest, VerificationFindsAFlippedBitInTheSequenceNumberOfAnIngestedFile) {
+  storage_.reset();
+  storage_ = get_or_throw(
+      open_rocksdb_storage({.directory = path_, .memory_bytes = 64 * kMiB, .min_ingested_row_count = 1}));
+  const path table_path = write_large_table();
+  ASSERT_TRUE(verify_store_file(table_path, ".sst"));
+  std::fstream file(table_path, std::ios::in | std::ios::out | std::ios::binary);
+  const std::string content(std::istreambuf_iterator<char>(file), {});
+  constexpr std::string_view kPropertyName = "external_sst_file.global_seqno";
+  const std::size_t offset = content.rfind(kPropertyName);
+  ASSERT_NE(offset, std::string::npos);
+  file.seekp(static_cast<std::streamoff>(offset + kPropertyName.size() + 2)).put(1).flush();
+  EXPECT_EQ(get_error_code(verify_store_file(table_path, ".sst")), ErrorCode::kCorruption);
+}
+
 TEST_F(LiveFilesTest, ShortenedFileIsCorruptionOnlyWhileItIsLive) {
   const path table_path = write_large_table();
   const ScrubHooks hooks{.before_read = [](std::uint64_t) { return true; }};

@@ -22,11 +22,14 @@ namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 4;
+constexpr std::size_t kArchiveScanThreadCount = 8;
 // For a request to an archive that makes no progress. A client waits for a read.
 constexpr Duration kArchiveReadTimeout = 2s;
 constexpr Duration kArchiveUploadTimeout = 10s;
 // Leaves time for a clean shutdown before the SIGKILL that Docker sends after 10 s.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
+// When a whole cluster is stopped, the primary can get its signal this much later than a standby.
+constexpr Duration kStopSignalSkew = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -56,12 +59,14 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
                archive_host_, storage_, replica_,
                {std::bind_front(&PeerNetwork::send_message, &network_),
                 std::bind_front(&ClientService::log_meta_key, &clients_)},
-               make_random_id()),
-      checkpoints_(archive_, directory_.get_copy_disk(), make_copy_origin(), storage_.get_database(),
+               make_random_id(), kArchiveScanThreadCount),
+      checkpoints_(archive_, directory_.get_copy_disk(), make_copy_origin(),
                    config.storage.archive_checkpoint_interval),
       admin_(storage_.get_database(), storage_.get_log(), archived_log_, make_admin_callbacks()),
-      maintenance_(config.storage, directory_,
-                   [this] { return std::min(copies_.get_pinned_lsn(), archive_.get_pinned_lsn()); }),
+      maintenance_(
+          config.storage, directory_,
+          [this] { return std::min(copies_.get_pinned_lsn(), archive_.get_pinned_lsn()); },
+          std::bind_front(&ArchiveService::list_unverified_ranges, &archive_)),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),
       store_scrubber_(config.storage, directory_),
       log_writer_(
@@ -158,7 +163,7 @@ Node::Exit Node::run() {
   return Exit::kStop;
 }
 
-// A second signal ends the wait for a successor.
+// A second signal ends the wait for a successor, and for the archive.
 void Node::wait_for_stop_signal() {
   stop_signals_.async_wait([this](const asio::error_code& error, int /*signal*/) {
     if (error) return;
@@ -170,9 +175,17 @@ void Node::wait_for_stop_signal() {
 }
 
 void Node::stop_after_handover() {
+  const bool is_last_primary = is_primary_ && !replica_.is_awaiting_successor();
+  if (is_last_primary) clients_.stop_client_writes();
+  if (is_last_primary || get_time() < stop_deadline_.value() - kHandoverTimeout + kStopSignalSkew)
+    archive_.request_final_upload();
   if (replica_.is_awaiting_successor()) {
     if (get_time() < stop_deadline_.value()) return;
     spdlog::warn("stopping as the primary, because no standby has taken over");
+  }
+  if (archive_.is_awaiting_final_upload()) {
+    if (get_time() < stop_deadline_.value()) return;
+    spdlog::warn("stopping although the archive lacks the last writes");
   }
   io_context_.stop();
 }
@@ -252,6 +265,7 @@ void Node::handle_storage_progress() {
 }
 
 void Node::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
+  replica_.handle_message(get_time(), peer, message);
   if (message.has_copy_request()) {
     // A backup that is run again replaces its checkpoint, whichever guest it is then.
     return copies_.handle_request(
@@ -260,7 +274,6 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   if (message.has_archive_report()) return archive_.handle_report(peer, message.archive_report());
-  replica_.handle_message(get_time(), peer, message);
   if (!message.has_record() && !message.has_record_update()) return;
   if (!replica_.get_level_check()) return io_context_.stop();
   if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());

@@ -72,7 +72,7 @@ void ArchiveScenario::schedule_fault() {
 void ArchiveScenario::check_archives() {
   world_.scheduler.run_for(6s);  // An uploader has then noticed an emptied location.
   // Only these can make log unreadable on every node before it is archived.
-  const bool may_skip = world_.statistics.damage_count != 0 || has_stops_;
+  const bool may_skip = world_.statistics.damage_count != 0 || has_stops_ || !world_.destroyed_log.empty();
   for (Duration elapsed{}; !have_archives_caught_up(world_, cluster_); elapsed += 200ms) {
     const consensus::ArchiveStatus status = get_archive_status(world_, cluster_);
     CHECK_INVARIANT(elapsed < kCatchUpTimeout, "the archives did not catch up: {}",

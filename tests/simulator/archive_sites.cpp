@@ -44,8 +44,15 @@ void ArchiveSites::check_locations(const archive::ArchiveState& state) {
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     const archive::ArchivePoint& end = archive::find_entry(state, sites_[index].name)->end();
     archive::Sha256 chain{};
-    for (const LsnRange range : archive::list_object_ranges(state, Lsn{end.lsn()}))
+    Lsn checked_lsn;
+    for (const LsnRange range : archive::list_object_ranges(state, Lsn{end.lsn()})) {
+      for (const consensus::ArchiveGap& gap : state.gaps()) {
+        if (checked_lsn < Lsn{gap.end_lsn()} && Lsn{gap.end_lsn()} <= range.begin && !gap.end_chain().empty())
+          chain = archive::decode_chain(gap.end_chain());
+      }
       chain = check_range(index, state, range, chain);
+      checked_lsn = range.end;
+    }
     CHECK_INVARIANT(chain == archive::decode_chain(end.chain()),
                     "the chain of {} differs from the logged one", sites_[index].name);
   }

@@ -23,8 +23,10 @@ void SimulatedNode::open() {
     store = make_error(ErrorCode::kCorruption, "injected damage prevents the open");
   auto result = node::NodeStorage::open(disk_->file_system, store, options);
   if (!result) {
-    SITELOG_CHECK(full_disk_count_ != 0 || disk_->is_misplaced, "cannot open the storage: {}",
-                  result.error().message);
+    // A real process also exits if it cannot sync its state at the start.
+    const bool has_sync_failed = result.error().message.ends_with("simulated sync failure");
+    SITELOG_CHECK(full_disk_count_ != 0 || disk_->is_misplaced || has_sync_failed,
+                  "cannot open the storage: {}", result.error().message);
     throw test_support::SimulatedCrash(result.error().message);
   }
   disk_->is_file_copy = false;
@@ -184,7 +186,11 @@ void SimulatedNode::maintain_store() {
   const Lsn start_lsn = storage_->get_start_lsn();
   std::ignore = node::trim_log(
       *storage_, replica_.value().get_retain_lsn(),
-      {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes}, [this](Lsn begin_lsn, Lsn end_lsn) {
+      {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes},
+      [this](LsnRange segment) {
+        return archive_ ? archive_->get_service().list_unverified_ranges(segment) : LsnRanges{segment};
+      },
+      [this](Lsn begin_lsn, Lsn end_lsn) {
         if (end_lsn > copies_.get_service().get_pinned_lsn()) return true;
         if (!archive_) return false;
         if (end_lsn > archive_->get_service().get_pinned_lsn()) return true;
@@ -196,11 +202,11 @@ void SimulatedNode::maintain_store() {
 
 void SimulatedNode::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
   world_.rule_oracle.observe_delivery(peer, get_name(), message);
+  replica_.value().handle_message(get_time(), peer, message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
   if (message.has_archive_report())
     return archive_.value().get_service().handle_report(peer, message.archive_report());
-  replica_.value().handle_message(get_time(), peer, message);
   if (const Result<>& level = replica_.value().get_level_check(); !level)
     throw test_support::SimulatedCrash(level.error().message);
 }

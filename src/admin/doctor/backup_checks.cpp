@@ -9,9 +9,11 @@ namespace {
 
 // A daily backup has two hours to finish. The alert SitelogNoRecentBackup has the same limit.
 constexpr Duration kMaxBackupAge = 26h;
+constexpr Duration kMaxClockSkew = 1min;
 
 bool is_recent(std::int64_t unix_time_ms, Duration max_age) {
-  return unix_time_ms != 0 && std::chrono::milliseconds(get_unix_time_ms() - unix_time_ms) <= max_age;
+  const auto age = std::chrono::milliseconds(get_unix_time_ms() - unix_time_ms);
+  return unix_time_ms != 0 && age >= -kMaxClockSkew && age <= max_age;
 }
 
 std::string describe_newest(std::string_view noun, std::int64_t unix_time_ms) {

@@ -12,7 +12,7 @@ using consensus::ArchiveStatus;
 
 std::string explain_missing_status(const ClusterState& state) {
   if (state.view.serving_primary().empty()) return "UNKNOWN: no primary is in service";
-  return "NOT STARTED: the primary needs [[archive]] tables in its file, a commit and all old payloads; "
+  return "NOT STARTED: the primary needs [[archive]] tables in its file and a commit; "
          "nodes with such tables trim no log until then";
 }
 

@@ -2,8 +2,6 @@
 // checkpoints of one month share their equal chunks, so that the month's directory can be deleted as a whole.
 #pragma once
 
-#include <stop_token>
-
 #include "archive/format/checkpoint.pb.h"
 #include "archive/format/object_names.h"
 #include "archive/store/object_store.h"
@@ -25,24 +23,11 @@ std::string format_chunk_name(const CheckpointName& name, std::string_view hash)
 // Returns the checkpoints of `branch` in any of `locations`, in LSN order.
 Result<std::vector<CheckpointName>> list_checkpoints(const Locations& locations, const BranchId& branch);
 
+std::string encode_manifest(const CheckpointManifest& manifest);
 Result<CheckpointManifest> parse_manifest(const CheckpointName& name, const SharedBytes& bytes);
 Result<CheckpointManifest> read_manifest(const Locations& locations, const CheckpointName& name);
 // Returns `bytes` if they have the SHA-256 `hash`.
 Result<SharedBytes> check_chunk(std::string_view hash, const SharedBytes& bytes);
-
-struct CheckpointUpload {
-  BranchId branch;
-  std::int64_t unix_time_ms = 0;
-  LsnRanges unarchived_ranges;  // At frame boundaries.
-  LsnRanges unrepairable_log;   // The checkpoint carries such frames unverified; any other damage fails it.
-  std::stop_token stop_token;
-};
-
-// Blocks. Takes a checkpoint of `origin`, verifies its files, and uploads them. It reads every chunk back,
-// also one of an earlier checkpoint, and replaces it if it is damaged.
-Result<CheckpointName> upload_checkpoint(ObjectStore& store, const replication::CopyDisk& disk,
-                                         const replication::CopyOrigin& origin,
-                                         const CheckpointUpload& upload);
 
 // Writes the checkpoint's files under `directory`, which has `store/` and `log/`, as a rebuild does.
 Result<> download_checkpoint(const Locations& locations, const CheckpointName& name,

@@ -72,18 +72,25 @@ ArchivePoint get_start_point(const ArchiveState& state) {
   return point;
 }
 
+bool is_rule_met(const ArchiveState& state, const std::function<bool(const ArchiveEntry&)>& has_copy) {
+  return std::ranges::any_of(state.archives(), [&](const ArchiveEntry& entry) {
+    // Otherwise: the nodes trim log whose only copy is in one site, or in one bucket with two URLs.
+    const auto is_second_copy = [&](const ArchiveEntry& other) {
+      return (other.location_id() != entry.location_id() && has_copy(other)) ||
+             is_mutated("trim_after_one_archive");
+    };
+    return has_copy(entry) &&
+           (state.only_site().empty() ? std::ranges::any_of(state.archives(), is_second_copy)
+                                      : entry.site() == state.only_site());
+  });
+}
+
 ArchivePoint find_hold_point(const ArchiveState& state) {
   ArchivePoint point = get_start_point(state);
   for (const ArchiveEntry& entry : state.archives()) {
-    // Otherwise: the nodes trim log whose only copy is in one site, or in one bucket with two URLs.
-    const auto is_second_copy = [&](const ArchiveEntry& other) {
-      return (other.location_id() != entry.location_id() && other.end().lsn() >= entry.end().lsn()) ||
-             is_mutated("trim_after_one_archive");
-    };
-    const bool is_sufficient = state.only_site().empty()
-                                   ? std::ranges::any_of(state.archives(), is_second_copy)
-                                   : entry.site() == state.only_site();
-    if (is_sufficient && entry.end().lsn() > point.lsn()) point = entry.end();
+    if (entry.end().lsn() > point.lsn() &&
+        is_rule_met(state, [&](const ArchiveEntry& other) { return other.end().lsn() >= entry.end().lsn(); }))
+      point = entry.end();
   }
   return point;
 }
@@ -97,9 +104,57 @@ LsnRanges list_object_ranges(const ArchiveState& state, Lsn end_lsn) {
   return subtract_ranges({{start_lsn, end_lsn}}, gaps);
 }
 
+LsnRange find_next_object_range(const ArchiveState& state, Lsn lsn) {
+  return intersect_ranges(list_object_ranges(state), {{lsn, Lsn::max()}}).front();
+}
+
+Sha256 find_next_chain(const ArchiveState& state, const ArchivePoint& end) {
+  const Lsn start_lsn = find_next_object_range(state, Lsn{end.lsn()}).begin;
+  std::string_view chain = end.chain();
+  for (const consensus::ArchiveGap& gap : state.gaps()) {
+    if (end.lsn() < gap.end_lsn() && Lsn{gap.end_lsn()} <= start_lsn && !gap.end_chain().empty())
+      chain = gap.end_chain();
+  }
+  return decode_chain(chain);
+}
+
+LsnRanges list_lost_ranges(const ArchiveState& state) {
+  LsnRanges ranges;
+  for (const consensus::ArchiveGap& gap : state.gaps()) {
+    if (!gap.end_chain().empty()) ranges.push_back({Lsn{gap.begin_lsn()}, Lsn{gap.end_lsn()}});
+  }
+  return ranges;
+}
+
+std::optional<ArchivePoint> find_next_branch_base(const ArchiveState& state, Lsn lsn) {
+  const int index = find_branch_index(state, lsn) + 1;
+  if (index == state.branches_size()) return std::nullopt;
+  ArchivePoint point;
+  point.set_lsn(state.branches(index).base_lsn());
+  point.set_chain(state.branches(index).base_chain());
+  return point;
+}
+
 store::ArchiveCoverage make_coverage(const ArchiveState& state) {
-  return {.ranges = list_object_ranges(state, Lsn{state.archived_lsn()}),
+  // The stores have handed the payloads of lost objects over too, and must not expect them elsewhere.
+  const Lsn archived_lsn{state.archived_lsn()};
+  const LsnRanges lost_log = subtract_ranges(list_lost_ranges(state), {{archived_lsn, Lsn::max()}});
+  return {.ranges = unite_ranges(list_object_ranges(state, archived_lsn), lost_log),
           .hold_lsn = state.is_stopped() ? std::nullopt : std::optional(Lsn{find_hold_point(state).lsn()})};
+}
+
+LsnRanges list_stored_ranges(const log::Log& log) {
+  LsnRanges segments;
+  for (const auto& [start_lsn, end_lsn] : log.list_segment_ranges()) {
+    if (start_lsn < end_lsn) segments.push_back({start_lsn, end_lsn});
+  }
+  return unite_ranges(segments, {{log.get_start_lsn(), Lsn::max()}});
+}
+
+Lsn find_next_segment_boundary(const log::Log& log, Lsn lsn) {
+  const std::optional<log::SegmentInfo> segment = log.find_segment_from(lsn);
+  if (!segment) return Lsn::max();
+  return segment->start_lsn > lsn ? segment->start_lsn : segment->end_lsn;
 }
 
 Result<FrameContent> inspect_frame(const log::Frame& frame) {

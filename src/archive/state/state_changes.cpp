@@ -32,15 +32,20 @@ consensus::ArchiveBranch& add_branch(ArchiveState& state, const consensus::Clust
   return branch;
 }
 
-void add_gaps(ArchiveState& state, const LsnRanges& added_gaps) {
-  const LsnRanges old_gaps =
-      subtract_ranges({{Lsn{get_start_point(state).lsn()}, Lsn::max()}}, list_object_ranges(state));
-  state.clear_gaps();
-  for (const LsnRange range : unite_ranges(old_gaps, added_gaps)) {
+LsnRanges list_gaps(const ArchiveState& state) {
+  return subtract_ranges({{Lsn{get_start_point(state).lsn()}, Lsn::max()}}, list_object_ranges(state));
+}
+
+// Gaps of lost objects are never joined with others, whose payloads the nodes and the checkpoints keep.
+void insert_gaps(ArchiveState& state, const LsnRanges& ranges, const std::string& end_chain) {
+  for (const LsnRange range : ranges) {
     consensus::ArchiveGap& gap = *state.add_gaps();
     gap.set_begin_lsn(range.begin.get_offset());
     gap.set_end_lsn(range.end.get_offset());
+    gap.set_end_chain(end_chain);
   }
+  std::sort(state.mutable_gaps()->begin(), state.mutable_gaps()->end(),
+            [](const auto& left, const auto& right) { return left.begin_lsn() < right.begin_lsn(); });
   state.set_generation(state.generation() + 1);
 }
 
@@ -115,6 +120,25 @@ void rewind_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePoint& 
   state.set_generation(state.generation() + 1);
 }
 
-void skip_log(ArchiveState& state, Lsn end_lsn) { add_gaps(state, {{Lsn{state.head().lsn()}, end_lsn}}); }
+void rewind_head(ArchiveState& state, const ArchivePoint& end) {
+  *state.mutable_head() = end;
+  for (ArchiveEntry& entry : *state.mutable_replaced_archives()) {
+    if (entry.end().lsn() > end.lsn()) *entry.mutable_end() = end;
+  }
+}
+
+void add_gaps(ArchiveState& state, const LsnRanges& gaps) {
+  const LsnRanges all_gaps = unite_ranges(list_gaps(state), gaps);
+  const LsnRanges ordinary_gaps = subtract_ranges(all_gaps, list_lost_ranges(state));
+  auto& entries = *state.mutable_gaps();
+  for (auto gap = entries.begin(); gap != entries.end();)
+    gap = gap->end_chain().empty() ? entries.erase(gap) : std::next(gap);
+  insert_gaps(state, ordinary_gaps, /*end_chain=*/"");
+}
+
+void skip_lost_objects(ArchiveState& state, Lsn start_lsn, const ArchivePoint& next_start) {
+  insert_gaps(state, subtract_ranges({{start_lsn, Lsn{next_start.lsn()}}}, list_gaps(state)),
+              encode_chain(decode_chain(next_start.chain())));
+}
 
 }  // namespace sitelog::archive

@@ -8,7 +8,7 @@
 
 namespace sitelog::archive {
 
-// Returns the first state of a log of which the primary has the `segments`.
+// Returns the first state of a log of which the primary has, or is copying, the `segments`.
 ArchiveState make_initial_state(const consensus::ClusterRecord& record, const LsnRanges& segments);
 
 // Starts the branch of `record` at the head, after a forced promotion or a restore.
@@ -25,7 +25,12 @@ Result<> advance_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePo
 // For a location that has lost the objects after `end`.
 void rewind_entry(ArchiveState& state, ArchiveEntry& entry, const ArchivePoint& end);
 
-// Leaves the log from the head to `end_lsn`, a frame boundary, out of the archives.
-void skip_log(ArchiveState& state, Lsn end_lsn);
+// For the loss of every object after `end`, which no entry exceeds. The next object continues there.
+void rewind_head(ArchiveState& state, const ArchivePoint& end);
+
+// Leaves `gaps` out of the archives. They are at frame boundaries, and not below the head.
+void add_gaps(ArchiveState& state, const LsnRanges& gaps);
+// Leaves out the lost objects from `start_lsn` to `next_start`, from which the chain continues.
+void skip_lost_objects(ArchiveState& state, Lsn start_lsn, const ArchivePoint& next_start);
 
 }  // namespace sitelog::archive

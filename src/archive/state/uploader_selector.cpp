@@ -18,8 +18,9 @@ const consensus::LocationReport* NodeReport::find_location(const std::string& ar
 }
 
 std::string UploaderSelector::choose_uploader(const consensus::ArchiveEntry& entry,
-                                              const NodeReports& reports, Lsn min_visible_lsn, bool is_behind,
-                                              TimePoint now) {
+                                              const NodeReports& reports,
+                                              const std::set<std::string>& unable_nodes, Lsn min_visible_lsn,
+                                              bool is_behind, TimePoint now) {
   const auto current = reports.find(entry.uploader());
   const auto* location = current == reports.end() ? nullptr : current->second.find_location(entry.site());
   // An outage of the location is not the uploader's failure.
@@ -37,7 +38,7 @@ std::string UploaderSelector::choose_uploader(const consensus::ArchiveEntry& ent
     const auto failure = failure_times_.find(name);
     return std::tuple(own_location == nullptr,
                       own_location != nullptr && !own_location->access_error().empty(),
-                      Lsn{node.report.visible_lsn()} < min_visible_lsn,
+                      Lsn{node.report.visible_lsn()} < min_visible_lsn, unable_nodes.contains(name),
                       failure == failure_times_.end() ? TimePoint::min() : failure->second,
                       node.site != entry.site(), node.is_primary, name != entry.uploader());
   });

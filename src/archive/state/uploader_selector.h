@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/timing.h"
@@ -23,9 +24,11 @@ using NodeReports = std::map<std::string, NodeReport>;
 class UploaderSelector {
  public:
   // Returns the best of `reports`, or the entry's uploader if none can replace it. A node whose visible LSN
-  // is below `min_visible_lsn` lags. `is_behind` says that the archive lacks a write.
+  // is below `min_visible_lsn` lags. `is_behind` says that the archive lacks a write. `unable_nodes` cannot
+  // read its next log.
   std::string choose_uploader(const consensus::ArchiveEntry& entry, const NodeReports& reports,
-                              Lsn min_visible_lsn, bool is_behind, TimePoint now);
+                              const std::set<std::string>& unable_nodes, Lsn min_visible_lsn, bool is_behind,
+                              TimePoint now);
 
  private:
   std::map<std::string, TimePoint> failure_times_;  // By node.

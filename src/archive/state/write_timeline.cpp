@@ -32,9 +32,14 @@ void WriteTimeline::record_commits(const log::Log& log, Lsn commit_lsn, TimePoin
   writes_.resize(kMaxWriteCount / 2 + 1);
 }
 
+void WriteTimeline::request_cut(Lsn lsn, TimePoint now) {
+  if (cut_lsn_ < lsn && lsn <= inspected_lsn_) cut_time_ = now;
+}
+
 bool WriteTimeline::take_due_cut(TimePoint now) {
   if (!cut_time_ || now < *cut_time_) return false;
   cut_time_.reset();
+  cut_lsn_ = inspected_lsn_;
   return true;
 }
 

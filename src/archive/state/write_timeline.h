@@ -19,6 +19,8 @@ class WriteTimeline {
 
   // Inspects only cached frames, and few of them.
   void record_commits(const log::Log& log, Lsn commit_lsn, TimePoint now);
+  // Makes a cut due now, unless one has followed `lsn` already.
+  void request_cut(Lsn lsn, TimePoint now);
   // Returns true once for the writes since it last did, when the first of them is kCutDelay old.
   bool take_due_cut(TimePoint now);
   // Returns the age of the oldest write beyond `end`, or zero. `log_time_us` is that of the newest frame.
@@ -34,6 +36,7 @@ class WriteTimeline {
   std::deque<Write> writes_;  // A sample, in order.
   Lsn known_lsn_;             // `writes_` says nothing about the log below it.
   Lsn inspected_lsn_;
+  Lsn cut_lsn_;  // The last cut follows it.
   std::optional<TimePoint> cut_time_;
 };
 

@@ -6,12 +6,7 @@
 
 namespace sitelog::archive {
 
-struct SiteLocation {
-  std::string site;
-  std::shared_ptr<ObjectStore> store;
-};
-
-// One node's work for one [[archive]] table: it watches the location's id and last object, and runs the
+// One node's work for one [[archive]] table: it watches the location's id and new objects, and runs the
 // Uploader while the trim record names this node. It runs on the host's thread.
 class LocationDriver {
  public:
@@ -29,10 +24,11 @@ class LocationDriver {
 
   const SiteLocation& get_location() const { return location_; }
   const Uploader& get_uploader() const { return uploader_; }
-  void set_checkpoint_time_ms(std::int64_t time_ms) { checkpoint_time_ms_ = time_ms; }
+  bool is_reachable() const { return access_error_.empty(); }
+  const std::string& get_location_id() const { return location_id_; }  // As this node has last read it.
 
  private:
-  // The location lacks the last object that was counted under a trim record of `generation`.
+  // The location lacks an object that was counted under a trim record of `generation`.
   struct Rewind {
     std::uint64_t generation = 0;
     ArchivePoint end;
@@ -40,7 +36,12 @@ class LocationDriver {
   struct ProbeResult {
     std::string location_id;
     std::optional<Rewind> rewind;
+    std::optional<Lsn> checked_lsn;
   };
+
+  // Blocks. `entry` has the end that counts, and the objects from `checked_lsn` on must exist.
+  static Result<ProbeResult> probe_objects(ObjectStore& store, const ArchiveState& state,
+                                           const ArchiveEntry& entry, Lsn checked_lsn);
 
   // `state` is null unless this node is the uploader.
   void start_probe(std::shared_ptr<const ArchiveState> state);
@@ -56,7 +57,7 @@ class LocationDriver {
   std::optional<Rewind> rewind_;  // Nothing is uploaded until the primary has logged it.
   bool is_probing_ = false;
   TimePoint probe_time_;
-  std::int64_t checkpoint_time_ms_ = 0;
+  std::optional<Lsn> checked_lsn_;  // The probes of this assignment have found every object up to it.
 };
 
 }  // namespace sitelog::archive

@@ -1,7 +1,11 @@
 #include "archive/upload/upload_jobs.h"
 
+#include <set>
+
 #include "archive/format/archive_reader.h"
+#include "archive/format/object_download.h"
 #include "archive/format/object_upload.h"
+#include "archive/format/stored_log.h"
 #include "base/mutation.h"
 
 namespace sitelog::archive {
@@ -51,6 +55,75 @@ Result<ArchivePoint> find_earlier_point(ObjectStore& store, const ArchiveState& 
   return point;
 }
 
+Result<> check_location_id(ObjectStore& store, const std::string& location_id) {
+  const Result<std::string> current_id = load_location_id(store);
+  SITELOG_RETURN_IF_ERROR(current_id);
+  if (*current_id == location_id) return {};
+  return make_error(ErrorCode::kIdentityMismatch, "{} is not the location {}", store.get_url(), location_id);
+}
+
+// Reads several locations as one. A location that fails is left out from then on.
+class SourceSearch {
+ public:
+  SourceSearch(Locations locations, const BranchId& branch)
+      : locations_(std::move(locations)), branch_(branch) {}
+
+  std::vector<Lsn> list_objects_after(Lsn lsn) {
+    std::set<Lsn> end_lsns;
+    visit_locations([&](ObjectStore& store) {
+      return list_log_objects(store, branch_, lsn, kMaxUploadCount).map([&](const std::vector<Lsn>& listed) {
+        end_lsns.insert(listed.begin(), listed.end());
+      });
+    });
+    return {end_lsns.begin(),
+            std::next(end_lsns.begin(), std::ssize(end_lsns) > kMaxCount ? kMaxCount : std::ssize(end_lsns))};
+  }
+
+  // Returns the header of the first valid copy.
+  std::optional<LogObjectHeader> read_header(Lsn end_lsn, bool should_read_content) {
+    std::optional<LogObjectHeader> header;
+    visit_locations([&](ObjectStore& store) -> Result<> {
+      if (header) return {};
+      const Result<LogObjectIndex> index = read_log_object_index(store, branch_, end_lsn);
+      SITELOG_RETURN_IF_ERROR(index);
+      if (should_read_content) {
+        SITELOG_RETURN_IF_ERROR(
+            store.read_object(format_log_object_name(branch_, end_lsn))
+                .and_then([](const SharedBytes& bytes) { return decode_log_object(bytes.get_view()); }));
+      }
+      header = index->header;
+      return {};
+    });
+    return header;
+  }
+
+  Lsn find_last_object() {
+    Lsn end_lsn;
+    visit_locations([&](ObjectStore& store) {
+      return find_last_log_object(store, branch_).map([&](Lsn lsn) { end_lsn = std::max(end_lsn, lsn); });
+    });
+    return end_lsn;
+  }
+
+  const std::string& get_errors() const { return errors_; }
+
+ private:
+  static constexpr auto kMaxCount = static_cast<std::ptrdiff_t>(kMaxUploadCount);
+
+  void visit_locations(const std::function<Result<>(ObjectStore&)>& visit) {
+    std::erase_if(locations_, [&](const std::shared_ptr<ObjectStore>& store) {
+      const Result<> result = visit(*store);
+      if (result || is_missing_or_damaged(result.error())) return false;
+      errors_ += "; " + result.error().message;
+      return true;
+    });
+  }
+
+  Locations locations_;
+  const BranchId branch_;
+  std::string errors_;
+};
+
 }  // namespace
 
 ArchivePoint make_end_point(const LogObjectHeader& header) {
@@ -89,6 +162,27 @@ Result<ArchivePoint> find_stored_end(ObjectStore& store, const ArchiveState& sta
   });
 }
 
+Result<ObjectCheck> check_objects(ObjectStore& store, const std::string& location_id,
+                                  const ArchiveState& state, LsnRange range, std::size_t thread_count) {
+  std::vector<Branch> lineage;
+  for (int index = state.branches_size(); index-- > 0;) lineage.push_back(make_branch(state, index));
+  const LsnRanges expected_log = list_object_ranges(state);
+  StoredLogScanner scanner({std::shared_ptr<ObjectStore>(std::shared_ptr<void>(), &store)},
+                           {.thread_count = thread_count,
+                            .gaps = subtract_ranges({{Lsn{}, Lsn::max()}}, expected_log),
+                            .checks_object_size = true});
+  const Result<LsnRanges> stored_log = scanner.list_stored_log(lineage, range);
+  SITELOG_RETURN_IF_ERROR(stored_log);
+  SITELOG_RETURN_IF_ERROR(check_location_id(store, location_id));
+  ObjectCheck check{subtract_ranges(intersect_ranges(expected_log, {range}), *stored_log)};
+  if (check.missing_log.empty()) return check;
+  return find_earlier_point(store, state, check.missing_log.front().begin + 1)
+      .and_then([&](const ArchivePoint& point) { return find_stored_end(store, state, point); })
+      .map([&](const ArchivePoint& point) {
+        return ObjectCheck{check.missing_log, point};
+      });
+}
+
 Result<> upload_counted_object(ObjectStore& store, const std::string& location_id, const ArchiveState& state,
                                Lsn counted_lsn, const EncodedLogObject& object) {
   // Otherwise: a write that the location has acknowledged, but lost or truncated, counts as a copy.
@@ -102,41 +196,49 @@ Result<> upload_counted_object(ObjectStore& store, const std::string& location_i
                                 });
   }
   SITELOG_RETURN_IF_ERROR(result);
-  const Result<std::string> current_id = load_location_id(store);
-  SITELOG_RETURN_IF_ERROR(current_id);
   // Otherwise: the bucket is emptied or rolled back, and the next object extends an end whose predecessors
   // are gone.
   if (is_mutated("extend_emptied_archive")) return {};
-  if (*current_id != location_id) {
-    return make_error(ErrorCode::kIdentityMismatch, "{} is no longer the location {}", store.get_url(),
-                      location_id);
-  }
+  SITELOG_RETURN_IF_ERROR(check_location_id(store, location_id));
   return has_object_before(store, state, counted_lsn).and_then([&](bool has_object) -> Result<> {
     if (has_object) return {};
     return make_error("{} has lost the object that ends at LSN {}", store.get_url(), counted_lsn);
   });
 }
 
-Result<std::vector<Lsn>> list_source_objects(const Locations& locations, const ArchiveState& state,
-                                             Lsn start_lsn, std::size_t max_count) {
-  const int index = find_branch_index(state, start_lsn);
-  const bool is_last = index + 1 == state.branches_size();
-  const LsnRanges ranges =
-      list_object_ranges(state, Lsn{is_last ? state.head().lsn() : state.branches(index + 1).base_lsn()});
-  std::string errors;
-  for (const std::shared_ptr<ObjectStore>& store : locations) {
-    Result<std::vector<Lsn>> end_lsns =
-        list_log_objects(*store, make_branch(state, index).id, start_lsn, max_count);
-    if (!end_lsns) {
-      errors += "; " + end_lsns.error().message;
-      continue;
+SourceObjects find_source_objects(const Locations& locations, const ArchiveState& state,
+                                  const SourceQuery& query) {
+  const std::optional<ArchivePoint> next_base = find_next_branch_base(state, query.start_lsn);
+  const LsnRanges ranges = list_object_ranges(state, next_base ? Lsn{next_base->lsn()} : Lsn::max());
+  SourceSearch search(locations, make_branch(state, find_branch_index(state, query.start_lsn)).id);
+  SourceObjects source;
+  consensus::SurvivingObjects& surviving = source.surviving_objects;
+  for (std::vector<Lsn> listed{query.start_lsn}; source.end_lsns.empty() && !surviving.has_next_start();) {
+    listed = search.list_objects_after(listed.back());
+    if (listed.empty() || ranges.empty() || listed.front() > ranges.back().end) break;
+    for (const Lsn end_lsn : listed) {
+      if (source.end_lsns.size() == query.max_count) break;
+      if (!contains_range(ranges, {Lsn{end_lsn - Lsn{1}}, end_lsn})) continue;
+      const Lsn start_lsn = source.end_lsns.empty() ? query.start_lsn : source.end_lsns.back();
+      const std::optional<LogObjectHeader> header =
+          search.read_header(end_lsn, query.previous_chain.has_value());
+      if (!header || header->start_lsn < start_lsn || !contains_range(ranges, {header->start_lsn, end_lsn}))
+        continue;
+      if (header->start_lsn > start_lsn && !is_mutated("fill_across_missing_object")) {
+        surviving.mutable_next_start()->set_lsn(header->start_lsn.get_offset());
+        surviving.mutable_next_start()->set_chain(encode_chain(header->previous_chain));
+        break;
+      }
+      if (!source.end_lsns.empty() ||
+          query.previous_chain.value_or(header->previous_chain) == header->previous_chain)
+        source.end_lsns.push_back(end_lsn);
     }
-    std::erase_if(*end_lsns, [&](Lsn end_lsn) {
-      return !contains_range(ranges, {Lsn{end_lsn - Lsn{1}}, end_lsn});
-    });
-    if (!end_lsns->empty()) return end_lsns;
   }
-  return make_error("no archive supplies it{}", errors);
+  if (source.end_lsns.empty() && surviving.has_next_start())
+    surviving.set_last_end_lsn(search.find_last_object().get_offset());
+  source.errors = search.get_errors();
+  surviving.set_is_complete(source.errors.empty());
+  return source;
 }
 
 }  // namespace sitelog::archive

@@ -35,7 +35,7 @@ void Uploader::update(const Source& source, const ArchiveEntry& entry) {
   }
   source_ = source;
   if (!scanner_ && job_count_ == 0 && host_.get_time() >= retry_time_) {
-    scanner_ = std::make_shared<ObjectScanner>(find_range_from(Lsn{end_.lsn()}));
+    start_object(Lsn{end_.lsn()});
     chained_end_ = end_;
   }
   continue_scan();
@@ -45,7 +45,7 @@ void Uploader::stop() {
   end_attempt();
   source_ = {};
   error_.reset();
-  unreadable_lsn_.reset();
+  unreadable_log_.reset();
 }
 
 void Uploader::add_progress(consensus::LocationReport& report) const {
@@ -53,7 +53,10 @@ void Uploader::add_progress(consensus::LocationReport& report) const {
   *report.mutable_end() = end_;
   report.set_generation(source_.state->generation());
   if (error_) report.set_upload_error(make_printable(error_->message));
-  if (unreadable_lsn_) report.set_unreadable_lsn(unreadable_lsn_->get_offset());
+  if (!unreadable_log_) return;
+  report.set_unreadable_lsn(unreadable_log_->range.begin.get_offset());
+  report.set_unreadable_end_lsn(unreadable_log_->range.end.get_offset());
+  *report.mutable_surviving_objects() = unreadable_log_->surviving_objects;
 }
 
 void Uploader::end_attempt() {
@@ -96,7 +99,7 @@ void Uploader::continue_scan() {
 void Uploader::handle_scan(const Result<>& result) {
   if (!result) return start_fill(result.error());
   is_scanning_ = false;
-  unreadable_lsn_.reset();
+  unreadable_log_.reset();
   // An incomplete object waits for the next update, so that a job reads more than a few frames.
   if (!scanner_->is_complete()) return;
   const ArchiveState& state = *source_.state;
@@ -104,46 +107,54 @@ void Uploader::handle_scan(const Result<>& result) {
       [scanner = scanner_, branch = make_branch(state, find_branch_index(state, scanner_->get_start_lsn()))] {
         return EncodingResult{std::make_shared<EncodedLogObject>(branch.id, scanner->get_frames())};
       });
-  scanner_ = std::make_shared<ObjectScanner>(find_range_from(scanner_->get_next_lsn()));
+  start_object(scanner_->get_next_lsn());
   continue_scan();
 }
 
 // A failed read has also asked for a repair of this node's log, so a retry can succeed.
 void Uploader::start_fill(const Error& local_error) {
-  const Lsn start_lsn = scanner_->get_start_lsn();
-  const Lsn failed_lsn = scanner_->get_next_lsn();
-  const std::string description =
-      fmt::format("cannot read the log at LSN {}: {}", failed_lsn, local_error.message);
-  if (start_lsn >= Lsn{source_.state->head().lsn()}) {
-    // The objects before it finish first.
+  // After an error, one object at a time shows which of them no location supplies.
+  if (error_ && !objects_.empty()) {
     is_scanning_ = false;
-    if (!objects_.empty()) return;
-    unreadable_lsn_ = failed_lsn;
-    return fail_attempt({description});
+    return;
   }
-  const BranchId branch = make_branch(*source_.state, find_branch_index(*source_.state, start_lsn)).id;
-  run_step(
-      [locations = fill_locations_, state = source_.state, start_lsn, description,
-       max_count = kMaxUploadCount - objects_.size()] {
-        return list_source_objects(locations, *state, start_lsn, max_count)
-            .map_error([&](const Error& error) {
-              return Error{fmt::format("{}, and {}", description, error.message)};
-            });
-      },
-      [this, branch](const std::vector<Lsn>& end_lsns) {
-        const auto reader = std::make_shared<ArchiveReader>(fill_locations_, branch);
-        for (const Lsn end_lsn : end_lsns) {
-          add_object([reader, branch, end_lsn] {
-            return reader->read_object(Lsn{end_lsn - Lsn{1}}).map([&](const LogObject& object) {
-              return EncodingResult{std::make_shared<EncodedLogObject>(branch, object.frames),
-                                    object.header.previous_chain};
-            });
-          });
-        }
-        scanner_ = std::make_shared<ObjectScanner>(find_range_from(end_lsns.back()));
-        is_scanning_ = false;
-        continue_scan();
+  const SourceQuery query{
+      .start_lsn = scanner_->get_start_lsn(),
+      .max_count = error_ ? 1 : kMaxUploadCount - objects_.size(),
+      .previous_chain = error_ ? std::optional(find_next_chain(*source_.state, end_)) : std::nullopt};
+  run_step([locations = fill_locations_, state = source_.state,
+            query] { return Result<SourceObjects>(find_source_objects(locations, *state, query)); },
+           [this, local_error](const SourceObjects& source) {
+             is_scanning_ = false;
+             if (!source.end_lsns.empty()) return copy_objects(source.end_lsns);
+             if (!objects_.empty()) return;  // The objects before it finish first.
+             const Lsn failed_lsn = scanner_->get_next_lsn();
+             const Lsn end_lsn = find_next_segment_boundary(log_, failed_lsn);
+             unreadable_log_ = {{failed_lsn, end_lsn <= source_.commit_lsn ? end_lsn : Lsn{}},
+                                source.surviving_objects};
+             const bool has_counted = end_.lsn() < source_.state->head().lsn();
+             fail_attempt({fmt::format(
+                 "cannot read the log at LSN {}: {}, and the archives lack the object after LSN {}{}{}",
+                 failed_lsn, local_error.message, end_.lsn(), source.errors,
+                 has_counted ? "; run: sitelog archive verify" : "")});
+           });
+}
+
+void Uploader::copy_objects(const std::vector<Lsn>& end_lsns) {
+  unreadable_log_.reset();
+  const BranchId branch =
+      make_branch(*source_.state, find_branch_index(*source_.state, scanner_->get_start_lsn())).id;
+  const auto reader = std::make_shared<ArchiveReader>(fill_locations_, branch);
+  for (const Lsn end_lsn : end_lsns) {
+    add_object([reader, branch, end_lsn] {
+      return reader->read_object(Lsn{end_lsn - Lsn{1}}).map([&](const LogObject& object) {
+        return EncodingResult{std::make_shared<EncodedLogObject>(branch, object.frames),
+                              object.header.previous_chain};
       });
+    });
+  }
+  start_object(end_lsns.back());
+  continue_scan();
 }
 
 void Uploader::add_object(std::function<Result<EncodingResult>()> encode) {
@@ -160,9 +171,9 @@ void Uploader::upload_encoded_objects() {
     if (pending->is_chained) continue;
     if (!pending->object) return;
     const LogObjectHeader& header = pending->object->get_header();
-    const Sha256 previous_chain = decode_chain(chained_end_.chain());
+    const Sha256 previous_chain = find_next_chain(*source_.state, chained_end_);
     // Otherwise: the source has lost an object, and its copy counts as complete without it.
-    if ((header.start_lsn != find_range_from(Lsn{chained_end_.lsn()}).begin ||
+    if ((header.start_lsn != find_next_object_range(*source_.state, Lsn{chained_end_.lsn()}).begin ||
          pending->copied_chain.value_or(previous_chain) != previous_chain) &&
         !is_mutated("fill_across_missing_object")) {
       return fail_attempt(
@@ -192,8 +203,8 @@ void Uploader::advance_end() {
   continue_scan();
 }
 
-LsnRange Uploader::find_range_from(Lsn lsn) const {
-  return intersect_ranges(list_object_ranges(*source_.state), {{lsn, Lsn::max()}}).front();
+void Uploader::start_object(Lsn lsn) {
+  scanner_ = std::make_shared<ObjectScanner>(find_next_object_range(*source_.state, lsn));
 }
 
 }  // namespace sitelog::archive

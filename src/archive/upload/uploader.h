@@ -51,6 +51,11 @@ class Uploader {
     ArchivePoint end;
   };
   using PendingPointer = std::shared_ptr<PendingObject>;
+  // Neither this node nor a location supplies the object after the end.
+  struct UnreadableLog {
+    LsnRange range;  // It ends at 0 if no later frame boundary is known.
+    consensus::SurvivingObjects surviving_objects;
+  };
   struct EncodingResult {
     std::shared_ptr<EncodedLogObject> object;
     std::optional<Sha256> copied_chain;
@@ -64,10 +69,11 @@ class Uploader {
   void continue_scan();
   void handle_scan(const Result<>& result);
   void start_fill(const Error& local_error);
+  void copy_objects(const std::vector<Lsn>& end_lsns);
   void add_object(std::function<Result<EncodingResult>()> encode);
   void upload_encoded_objects();
   void advance_end();
-  LsnRange find_range_from(Lsn lsn) const;  // Skips a gap at `lsn`, and ends at the next one.
+  void start_object(Lsn lsn);
 
   replication::CopyHost& host_;
   const log::Log& log_;
@@ -77,7 +83,7 @@ class Uploader {
   std::string location_id_;
   ArchivePoint end_;
   std::optional<Error> error_;
-  std::optional<Lsn> unreadable_lsn_;
+  std::optional<UnreadableLog> unreadable_log_;
   TimePoint retry_time_;
 
   std::uint64_t attempt_number_ = 0;

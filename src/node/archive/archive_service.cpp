@@ -14,22 +14,29 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kUnusedUpdateInterval = 1s;  // While neither the file nor the log has an archive.
 constexpr std::size_t kMaxPendingCommandCount = 16;
 
-bool lacks_old_payloads(NodeStorage& storage) {
-  return !intersect_ranges(storage.get_log().get_missing_ranges(),
-                           storage.get_store().get_applied_state().log_payload_ranges)
-              .empty();
+// Also true if the frames are not cached.
+bool has_client_write(const log::Log& log, Lsn lsn, Lsn end_lsn) {
+  while (lsn < end_lsn) {
+    const std::vector<log::Frame> frames = log.read_cached_frames(lsn, 1);
+    if (frames.empty()) return true;
+    const Result<archive::FrameContent> content = archive::inspect_frame(frames.front());
+    if (!content || content->client_write_count != 0) return true;
+    lsn = frames.front().get_end_lsn();
+  }
+  return false;
 }
 
 }  // namespace
 
 ArchiveService::ArchiveService(std::string node_name, const std::vector<archive::SiteLocation>& locations,
                                replication::CopyHost& host, NodeStorage& storage, consensus::Replica& replica,
-                               Callbacks callbacks, std::uint64_t seed)
+                               Callbacks callbacks, std::uint64_t seed, std::size_t scan_thread_count)
     : node_name_(std::move(node_name)),
       host_(host),
       storage_(storage),
       replica_(replica),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      trim_verifier_(host, locations, scan_thread_count) {
   for (const archive::SiteLocation& location : locations) {
     // The location itself comes last: it may have lost only its id.
     archive::Locations fill_locations;
@@ -53,6 +60,7 @@ void ArchiveService::handle_tick(bool is_primary, std::uint64_t free_bytes) {
   update_uploaders();
   update_coordinator(is_primary);
   update_pin();
+  trim_verifier_.update(source_.state);
   send_report(free_bytes);
 }
 
@@ -110,10 +118,9 @@ void ArchiveService::update_coordinator(bool is_primary) {
   if (!primacy_) primacy_ = {epoch, storage_.get_end_lsn()};
   const Lsn commit_lsn = storage_.get_database().get_visible_lsn();
   if (!coordinator_) {
-    // The last primary's final record is committed only with this epoch's start. An archive that starts
-    // during a backfill would never get the older log.
+    // The last primary's final record is committed only with this epoch's start.
     if (!state_lsn_ || *state_lsn_ < primacy_->lsn) return;
-    if (!source_.state && (drivers_.empty() || lacks_old_payloads(storage_))) return;
+    if (!source_.state && drivers_.empty()) return;
     std::vector<std::string> sites;
     for (const archive::LocationDriver& driver : drivers_) sites.push_back(driver.get_location().site);
     coordinator_.emplace(source_.state ? std::optional(*source_.state) : std::nullopt, *source_.record, sites,
@@ -141,13 +148,27 @@ void ArchiveService::update_pin() {
 
 void ArchiveService::send_report(std::uint64_t free_bytes) {
   const std::string& primary = source_.record->primary();
-  if (drivers_.empty() || primary.empty() || !replica_.is_registered()) return;
+  if (primary.empty() || !replica_.is_registered()) return;
   consensus::PeerMessage message;
   consensus::ArchiveReport& report = *message.mutable_archive_report();
   report.set_branch_epoch(get_number(branch_epoch_));
   report.set_visible_lsn(state_lsn_.value_or(Lsn{}).get_offset());
   report.set_free_bytes(free_bytes);
-  for (const archive::LocationDriver& driver : drivers_) *report.add_locations() = driver.make_report();
+  for (const archive::LocationDriver& driver : drivers_) {
+    consensus::LocationReport& location = *report.add_locations() = driver.make_report();
+    const CheckpointProgress& progress = checkpoint_progress_[location.site()];
+    if (progress.location_id != location.location_id()) continue;
+    location.set_is_uploading_checkpoint(progress.is_uploading);
+    if (!progress.report) continue;
+    *location.mutable_checkpoints() = *progress.report;
+    location.set_checkpoint_time_ms(progress.report->time_ms());
+  }
+  trim_verifier_.add_findings(report);
+  if (stop_lsn_) report.set_stop_lsn(stop_lsn_->get_offset());
+  Lsn start_lsn = source_.state ? Lsn{source_.state->head().lsn()} : Lsn{};
+  for (int index = 0; source_.state && index < source_.state->archives_size(); ++index)
+    start_lsn = std::min(start_lsn, Lsn{source_.state->archives(index).end().lsn()});
+  *report.mutable_inventory() = archive::make_log_inventory(storage_.get_log(), start_lsn);
   primary == node_name_ ? handle_report(node_name_, report) : callbacks_.send_message(primary, message);
 }
 
@@ -171,20 +192,44 @@ void ArchiveService::apply_command(const consensus::ArchiveCommand& command, Com
   update_pin();
 }
 
-std::vector<ArchiveService::ActiveUpload> ArchiveService::list_active_uploads() const {
-  std::vector<ActiveUpload> uploads;
+std::vector<CheckpointTarget> ArchiveService::list_checkpoint_targets() const {
+  std::vector<CheckpointTarget> targets;
   for (const archive::LocationDriver& driver : drivers_) {
-    if (!driver.get_uploader().is_running()) continue;
-    uploads.push_back({driver.get_location(), archive::get_last_branch_id(*source_.state),
-                       Lsn{driver.get_uploader().get_end().lsn()}});
+    CheckpointTarget& target = targets.emplace_back(CheckpointTarget{driver.get_location()});
+    const archive::ArchiveEntry* entry = find_current_entry(driver);
+    if (entry == nullptr) continue;
+    target.location_id = entry->location_id();
+    target.state = source_.state;
+    if (driver.get_uploader().is_running()) target.end_lsn = Lsn{driver.get_uploader().get_end().lsn()};
+    target.may_start_upload = entry->checkpoint_uploader().empty();
+    for (const archive::LocationDriver& other : drivers_) {
+      if (&other != &driver && find_current_entry(other) != nullptr)
+        target.sources.push_back(other.get_location().store);
+    }
   }
-  return uploads;
+  return targets;
 }
 
-void ArchiveService::set_checkpoint_time(const std::string& site, std::int64_t unix_time_ms) {
-  for (archive::LocationDriver& driver : drivers_) {
-    if (driver.get_location().site == site) driver.set_checkpoint_time_ms(unix_time_ms);
-  }
+const archive::ArchiveEntry* ArchiveService::find_current_entry(const archive::LocationDriver& driver) const {
+  if (!is_on_branch_ || source_.state->is_stopped() || driver.get_location_id().empty()) return nullptr;
+  const archive::ArchiveEntry* entry = archive::find_entry(*source_.state, driver.get_location().site);
+  return entry != nullptr && entry->location_id() == driver.get_location_id() ? entry : nullptr;
+}
+
+void ArchiveService::request_final_upload() {
+  const Lsn end_lsn = storage_.get_end_lsn();
+  if (!is_needed() || (stop_lsn_ && !has_client_write(storage_.get_log(), *stop_lsn_, end_lsn))) return;
+  stop_lsn_ = end_lsn;
+  next_update_time_ = {};
+}
+
+bool ArchiveService::is_awaiting_final_upload() const {
+  if (!stop_lsn_ || !source_.state || source_.state->is_stopped()) return false;
+  return std::ranges::any_of(drivers_, [&](const archive::LocationDriver& driver) {
+    const archive::ArchiveEntry* entry = archive::find_entry(*source_.state, driver.get_location().site);
+    return entry != nullptr && driver.is_reachable() && entry->end().lsn() >= source_.state->archived_lsn() &&
+           has_client_write(storage_.get_log(), Lsn{entry->end().lsn()}, *stop_lsn_);
+  });
 }
 
 bool ArchiveService::cancel_requests() const {

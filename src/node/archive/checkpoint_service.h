@@ -7,17 +7,13 @@
 
 namespace sitelog::node {
 
-// Runs a CheckpointUploader for each location to which this node uploads log. Use it on the core thread.
+// Runs a CheckpointUploader for each location. Use it on the core thread.
 class CheckpointService {
  public:
   // The references must outlive the service. Call ArchiveService::cancel_requests before destroying it.
   CheckpointService(ArchiveService& archive, const replication::CopyDisk& disk,
-                    replication::CopyOrigin origin, const store::Database& database, Duration interval)
-      : archive_(archive),
-        disk_(disk),
-        origin_(std::move(origin)),
-        database_(database),
-        interval_(interval) {}
+                    replication::CopyOrigin origin, Duration interval)
+      : archive_(archive), disk_(disk), origin_(std::move(origin)), interval_(interval) {}
 
   // Low disk space cancels the uploads, because a checkpoint keeps files that compactions have replaced.
   void handle_tick(bool is_space_low, const LsnRanges& unrepairable_log);
@@ -26,7 +22,6 @@ class CheckpointService {
   ArchiveService& archive_;
   const replication::CopyDisk& disk_;
   const replication::CopyOrigin origin_;
-  const store::Database& database_;
   const Duration interval_;
   std::map<std::string, CheckpointUploader> uploaders_;  // By site.
 };

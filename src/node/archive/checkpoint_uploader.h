@@ -4,43 +4,62 @@
 #include <mutex>
 #include <thread>
 
-#include "archive/format/checkpoint.h"
-#include "store/database.h"
+#include "archive/format/checkpoint_writer.h"
+#include "archive/upload/checkpoint_planner.h"
+#include "node/archive/archive_service.h"
 
 namespace sitelog::node {
 
-// Keeps a recent store checkpoint in one location, on a background thread. A checkpoint is due if the branch
-// has none, if the newest is older than the interval, or if a gap in the log objects follows it.
+// Uploads the checkpoints that CheckpointPlanner asks for, to one location. One thread uploads this node's
+// store, and another copies from the other locations, so that a location that hangs delays only the copies.
+//
+// Invariant: an upload that has begun continues while its location and its branch are current, also if
+// another node becomes the uploader.
 class CheckpointUploader {
  public:
-  // The references must outlive this object. Cancel the requests of `store` before destroying it.
-  CheckpointUploader(std::shared_ptr<archive::ObjectStore> store, const replication::CopyDisk& disk,
-                     replication::CopyOrigin origin, const store::Database& database, Duration interval);
+  // The references must outlive this object. Cancel the requests of the stores before destroying it.
+  CheckpointUploader(const replication::CopyDisk& disk, replication::CopyOrigin origin, Duration interval)
+      : disk_(disk), origin_(std::move(origin)), interval_(interval) {}
 
-  // Never blocks. `branch` is set while this node uploads that branch to the location. A change cancels an
-  // upload in progress.
-  void set_branch(const std::optional<archive::BranchId>& branch);
-  // The frames that this node has failed to repair. The next checkpoint carries them as they are.
-  void set_unrepairable_log(const LsnRanges& ranges);
-  // Of the newest checkpoint that this node has found or uploaded, or 0.
-  std::int64_t get_checkpoint_time_ms() const { return checkpoint_time_ms_; }
+  // Neither blocks. The next checkpoint carries the frames of `unrepairable_log` as they are.
+  void update(const CheckpointTarget& target, bool is_space_low, const LsnRanges& unrepairable_log);
+  CheckpointProgress get_progress() const;
 
  private:
-  void run_uploads(const std::stop_token& stop_token, const archive::BranchId& branch);
-  Result<> upload_if_due(const std::stop_token& stop_token, std::optional<archive::CheckpointName>& newest,
-                         const archive::BranchId& branch);
+  struct Worker {
+    std::atomic<bool> is_running = false;
+    std::jthread thread;
+  };
+  struct Inputs {
+    CheckpointTarget target;
+    LsnRanges unrepairable_log;
+    bool is_space_low = false;
+  };
 
-  const std::shared_ptr<archive::ObjectStore> store_;
+  void start_worker(Worker& worker, void (CheckpointUploader::*run)(const std::stop_token&));
+  // Returns nothing once the worker must end.
+  std::optional<Inputs> read_inputs(const std::stop_token& stop_token) const;
+  void run_uploads(const std::stop_token& stop_token);
+  Result<bool> can_improve_newest(const Inputs& inputs,
+                                  const archive::CheckpointAssessment& assessment) const;
+  Result<> upload_checkpoint(const Inputs& inputs, const archive::CheckpointAssessment& assessment,
+                             const std::stop_token& stop_token);
+  void run_copies(const std::stop_token& stop_token);
+  // Applies `change` under the mutex, unless the worker was stopped.
+  void publish_result(const std::stop_token& stop_token, const std::function<void()>& change);
+
   const replication::CopyDisk& disk_;
   const replication::CopyOrigin origin_;
-  const store::Database& database_;
   const Duration interval_;
-  std::atomic<std::int64_t> checkpoint_time_ms_ = 0;
-  std::optional<archive::BranchId> branch_;  // Of the thread.
-  std::atomic<bool> is_running_ = false;
-  std::mutex mutex_;  // Guards the next member.
-  LsnRanges unrepairable_log_;
-  std::jthread thread_;
+  mutable std::mutex mutex_;  // Guards the next six members.
+  Inputs inputs_;
+  std::optional<consensus::CheckpointReport> report_;
+  std::string upload_error_;
+  bool lacks_older_checkpoint_ = false;
+  std::string copy_error_;
+  std::optional<TimePoint> upload_progress_time_;  // Set during an upload.
+  Worker upload_worker_;
+  Worker copy_worker_;
 };
 
 }  // namespace sitelog::node

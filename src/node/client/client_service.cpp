@@ -248,6 +248,8 @@ void ClientService::log_meta_key(const store::Key& key, std::string value) {
   components_->executor->get_executor().log_meta_key(key, std::move(value));
 }
 
+void ClientService::stop_client_writes() { components_->executor->get_executor().stop_client_writes(); }
+
 std::map<std::string, Release> ClientService::list_gateways() const {
   return components_->connections.list_gateways();
 }

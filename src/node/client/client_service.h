@@ -67,6 +67,7 @@ class ClientService {
   // Logs `key`, whose name must be static, once writes are accepted, unless the epoch ends first. The keys of
   // one event on the core thread share a transaction.
   void log_meta_key(const store::Key& key, std::string value);
+  void stop_client_writes();        // See Executor::stop_client_writes.
   void handle_tick(TimePoint now);  // See Executor::handle_tick.
 
   // Any thread.

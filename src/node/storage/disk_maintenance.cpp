@@ -7,7 +7,6 @@
 #include "base/system.h"
 #include "config/free_space.h"
 #include "copy/rebuild_directory.h"
-#include "node/storage/log_retention.h"
 #include "store/rocksdb/memory_plan.h"
 
 namespace sitelog::node {
@@ -41,10 +40,11 @@ bool can_create_file(const std::filesystem::path& directory, std::uint64_t file_
 }  // namespace
 
 DiskMaintenance::DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory,
-                                 std::function<Lsn()> get_pinned_lsn)
+                                 std::function<Lsn()> get_pinned_lsn, ArchiveCheck check_archive)
     : config_(config),
       directory_(directory),
       get_pinned_lsn_(std::move(get_pinned_lsn)),
+      check_archive_(std::move(check_archive)),
       payload_clock_(env::get_posix_file_system(), directory.get_path() / "payload-clock", get_time(),
                      directory.get_storage().get_commit_lsn()),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
@@ -120,13 +120,15 @@ Result<> DiskMaintenance::free_log_space(bool is_space_low) {
       is_space_low ? RetentionLimits{}
                    : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes, config_.local_log_bytes};
   NodeStorage& storage = directory_.get_storage();
-  const Result<> trimmed = trim_log(storage, retain_lsn_, limits, [&](Lsn start_lsn, Lsn end_lsn) {
-    if (end_lsn > get_pinned_lsn_()) return true;
-    if (is_space_low) return false;
-    if (reclaimer_.is_full()) return true;
-    if (const auto segment = storage.get_log().find_segment(start_lsn)) reclaimer_.hold_file(segment->path);
-    return false;
-  });
+  const Result<> trimmed =
+      trim_log(storage, retain_lsn_, limits, check_archive_, [&](Lsn start_lsn, Lsn end_lsn) {
+        if (end_lsn > get_pinned_lsn_()) return true;
+        if (is_space_low) return false;
+        if (reclaimer_.is_full()) return true;
+        if (const auto segment = storage.get_log().find_segment(start_lsn))
+          reclaimer_.hold_file(segment->path);
+        return false;
+      });
   // After an error a removal may not be durable, so the file must stay whole.
   if (is_space_low || !trimmed) reclaimer_.release_files();
   SITELOG_RETURN_IF_ERROR(trimmed);

@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "node/storage/data_directory.h"
+#include "node/storage/log_retention.h"
 #include "node/storage/payload_clock.h"
 #include "node/storage/space_reclaimer.h"
 
@@ -16,7 +17,7 @@ class DiskMaintenance {
  public:
   // The references must outlive this object. Rebuilds and backups need the log from `get_pinned_lsn`.
   DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory,
-                  std::function<Lsn()> get_pinned_lsn);
+                  std::function<Lsn()> get_pinned_lsn, ArchiveCheck check_archive);
 
   // Any thread. Every member has flushed the log below `lsn`.
   void set_retain_lsn(Lsn lsn) { retain_lsn_ = lsn; }
@@ -39,6 +40,7 @@ class DiskMaintenance {
   const config::StorageConfig& config_;
   DataDirectory& directory_;
   const std::function<Lsn()> get_pinned_lsn_;
+  const ArchiveCheck check_archive_;
   std::atomic<bool> is_space_low_for_copies_ = false;
   std::atomic<std::uint64_t> spare_bytes_ = 0;
   std::atomic<Lsn> retain_lsn_;

@@ -23,7 +23,13 @@ class TrimPlan {
     } else if (hold_lsn) {
       trim_lsn_ = std::min(trim_lsn_, Lsn{*hold_lsn - Lsn{limits.archived_bytes}});
     }
-    undeletable_log_ = store::list_undeletable_log(state, {.archived_log = state.archive.ranges});
+    // The archive's check covers all log below the hold, also if the store keeps the payloads itself.
+    LsnRanges& archived_log = state.archive.ranges;
+    const Lsn archived_lsn =
+        std::max(hold_lsn.value_or(Lsn{}), archived_log.empty() ? Lsn{} : archived_log.back().end);
+    if (archived_lsn > Lsn{}) archived_log = {{Lsn{}, archived_lsn}};
+    undeletable_log_ = store::list_undeletable_log(state, {.archived_log = archived_log});
+    unverified_log_ = store::list_undeletable_log(state, {});
   }
 
   Lsn get_trim_lsn() const { return trim_lsn_; }
@@ -32,19 +38,28 @@ class TrimPlan {
     return end_lsn > trim_lsn_ || overlaps_range(undeletable_log_, {start_lsn, end_lsn});
   }
 
+  // For a segment that should_keep refuses.
+  bool lacks_evidence(LsnRange segment, const ArchiveCheck& check_archive) const {
+    return overlaps_range(unverified_log_, segment) &&
+           std::ranges::any_of(check_archive(segment),
+                               [&](LsnRange range) { return overlaps_range(unverified_log_, range); });
+  }
+
  private:
-  LsnRanges undeletable_log_;
+  LsnRanges undeletable_log_;  // Even if the archive holds all that it should.
+  LsnRanges unverified_log_;   // Undeletable without evidence.
   Lsn trim_lsn_;
 };
 
 }  // namespace
 
 Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
-                  const log::Log::KeepPredicate& should_defer) {
+                  const ArchiveCheck& check_archive, const log::Log::KeepPredicate& should_defer) {
   // Only the durable state counts. Otherwise: a crash restores older ranges, whose segments are then missing.
   const TrimPlan plan(storage.get_store().get_durable_state(), storage.get_end_lsn(), retain_lsn, limits);
   return storage.get_log().trim(plan.get_trim_lsn(), [&](Lsn start_lsn, Lsn end_lsn) {
-    return plan.should_keep(start_lsn, end_lsn) || (should_defer && should_defer(start_lsn, end_lsn));
+    return plan.should_keep(start_lsn, end_lsn) || plan.lacks_evidence({start_lsn, end_lsn}, check_archive) ||
+           (should_defer && should_defer(start_lsn, end_lsn));
   });
 }
 

@@ -41,6 +41,21 @@ void add_rule_command(CLI::App& parent) {
   rule.require_option(1);
 }
 
+void add_skip_command(CLI::App& parent) {
+  const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
+  CLI::App& command = add_cluster_report_command(
+      parent, "skip", "Leave out log that no node and no location has, so that archiving continues",
+      [destroyed_nodes](const ClusterClient& client, const ClusterState& state) {
+        consensus::ArchiveCommand change;
+        change.set_skips_unreadable_log(true);
+        change.mutable_destroyed_nodes()->Add(destroyed_nodes->begin(), destroyed_nodes->end());
+        return admin::run_archive_command(
+            client, state, change,
+            "The archive has a gap there, which no restore can cross. `sitelog archive status` shows it.");
+      });
+  add_destroyed_option(command, *destroyed_nodes);
+}
+
 }  // namespace
 
 void add_archive_commands(CLI::App& application) {
@@ -61,10 +76,7 @@ void add_archive_commands(CLI::App& application) {
   command.set_is_stopped(false);
   add_fixed_command(parent, "start", "Resume archiving after a stop", command,
                     "Archiving has resumed. `sitelog archive status` shows whether the stop has left a gap.");
-  command.set_skips_unreadable_log(true);
-  add_fixed_command(
-      parent, "skip", "Leave out log that no node can read, so that archiving continues", command,
-      "The archive has a gap there, which no restore can cross. `sitelog archive status` shows it.");
+  add_skip_command(parent);
 }
 
 }  // namespace sitelog::cli

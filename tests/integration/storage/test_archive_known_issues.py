@@ -10,7 +10,7 @@ from ..support.load import read_available_reply
 from ..support.polling import wait_until
 from ..support.storage import (SMALL_SEGMENTS, TRIM_TIMEOUT, damage_payload, get_lsn, list_segments,
                                write_transfers)
-from .test_archive import NO_LOCAL_LOG, get_archive_status, list_log_objects, wait_until_archived
+from .test_archive import NO_LOCAL_LOG, list_log_objects, wait_until_archived
 
 LAYOUT = ("--archive", "--sites", "main=2,dr=1", "--no-gateway")
 NAMES = ("main1", "main2", "dr1")
@@ -48,21 +48,6 @@ def test_read_turns_from_a_hung_directory_to_the_other_location(trimmed_cluster)
     cluster.kill_processes("nodes")
     with expect_known_bug("hung-archive-directory-blocks-reads"):
         assert reply is not None
-
-
-def test_operator_can_skip_an_object_that_is_lost_everywhere(trimmed_cluster):
-    cluster = trimmed_cluster
-    list_log_objects(cluster, "main")[0].unlink()
-    (cluster.directory / "archive/dr").rename(cluster.directory / "destroyed")
-    (cluster.directory / "archive/dr").mkdir()
-    # The status shows the error only of a location that lags.
-    write_transfers(cluster.connect_primary(), "late", mebibytes=1)
-    wait_until(lambda: any("lack the object" in problem
-                           for problem in get_archive_status(cluster).get("problems", [])),
-               "the fill of the new location has stopped")
-    result = cluster.run_admin_command("archive", "skip", check=False)
-    with expect_known_bug("lost-object-blocks-fill"):
-        assert result.returncode == 0, result.stderr
 
 
 def test_damaged_segment_is_repaired_from_the_archive(make_cluster):

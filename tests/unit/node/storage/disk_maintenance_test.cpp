@@ -24,7 +24,8 @@ TEST(DiskMaintenanceTest, FailedFlushStopsCountingAsAFullDiskOnceItsFramesAreVoi
   config.min_free_bytes = 0;
   DataDirectory directory(config, root.get_path() / "data", "main1");
   NodeStorage& storage = directory.get_storage();
-  DiskMaintenance maintenance(config, directory, [] { return Lsn::max(); });
+  DiskMaintenance maintenance(
+      config, directory, [] { return Lsn::max(); }, [](LsnRange segment) { return LsnRanges{segment}; });
 
   storage.get_log().append(log::make_frame(Lsn{}, 1000));
   maintenance.set_flush_failing(true);

@@ -22,7 +22,9 @@ It skips that second if those clocks agree, and each missing standby refuses con
 
 - In the default layout, the first frame of an epoch needs a report from the other site. That is one more round trip between the sites.
 - If the clocks that answer disagree, and a silent standby would decide between them, the first frame waits 1 s.
-- With an even number of members, the standbys' median decides a tie. Earlier, the slower half won. So in a layout of two equal sites, a site that is ahead now moves log time.
+- With an even number of members, the standbys' median decides a tie. Earlier, the slower half won. So in a layout of two equal sites, a site that is ahead now moves log time, for good.
+  The primary gets the same reports as when [its own half is behind](../bugs/log-time-trails-median-of-standbys.md), so no rule is right in both cases.
+- While half of the nodes are down, one slow clock lets late writes through. Release 0.4.0 tolerated that clock, and followed two that were ahead instead.
 
 ## Limits
 

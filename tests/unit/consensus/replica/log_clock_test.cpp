@@ -138,6 +138,27 @@ TEST_F(LogClockTest, OneWrongClockMovesLogTimeByAtMostASecond) {
   }
 }
 
+TEST_F(LogClockTest, OneWrongClockOfSixMattersOnlyIfItIsSlowAndHalfAreSilent) {
+  const auto find_lead = [&](const std::vector<std::int64_t>& skews, std::int64_t own_skew) {
+    clock_ = LogClock(6);
+    report_clocks(skews, own_skew);
+    now_ += LogClock::kReportTimeout;
+    report_clocks(skews, own_skew);
+    return advance_time(own_skew);
+  };
+  for (std::size_t standby_count = 2; standby_count <= 5; ++standby_count) {
+    for (const std::int64_t skew : {-kYear, kYear}) {
+      SCOPED_TRACE(testing::Message() << "standby_count=" << standby_count << " skew=" << skew);
+      // One slow clock of three looks like two clocks that are ahead, whose effect would be permanent.
+      const bool does_slow_clock_win = standby_count == 2 && skew < 0;
+      std::vector<std::int64_t> skews(standby_count);
+      EXPECT_EQ(find_lead(skews, skew), does_slow_clock_win ? skew + 1 : skew / kYear);
+      skews.front() = skew;
+      EXPECT_EQ(find_lead(skews, 0), does_slow_clock_win ? skew + 1 : 0);
+    }
+  }
+}
+
 TEST_F(LogClockTest, SingleStandbyCannotAdvanceLogTime) {
   clock_ = LogClock(2);
   report_clocks({kYear});

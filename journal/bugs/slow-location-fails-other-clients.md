@@ -7,8 +7,10 @@ without a failover.
 
 **Cause.** Any request without a reply for `hold_timeout` made the gateway close its links to the node.
 
-**Fix.** Only a write can make it abandon the primary. See the decision on [verdicts](../decisions/typed-verdicts.md).
+**Fix.** Only a write can make it abandon the primary. The node itself ends a late read after `hold_timeout`, and a
+write whose reply waits for a payload after half of that. See the decision on
+[verdicts](../decisions/typed-verdicts.md).
 
-**Test.** `OnlyAWriteAbandonsThePrimary`.
+**Test.** `OnlyAWriteAbandonsThePrimary`, `RequestsThatWaitForAHungDiskAreAnswered`.
 
-**Cost.** The node must end the late read itself, which it does after `hold_timeout`.
+**Cost.** A transaction without ids whose payload takes that long gets `UNKNOWN`, although it has committed.

@@ -271,7 +271,7 @@ void ClientQueue::handle_write_reply(Operation& operation, const link::Reply& re
       operation.reply = route_.level >= link::kResultLevel ? body : "";
       return;
     case Verdict::kUnconfirmed:
-      operation.may_have_effect = is_disrupted_ = true;
+      operation.may_have_effect = operation.may_have_record = is_disrupted_ = true;
       operation.evidence = Evidence::kLogged;
       operation.attempt_position = reply.position;
       if (operation.is_repeatable()) return;
@@ -294,7 +294,7 @@ void ClientQueue::handle_write_reply(Operation& operation, const link::Reply& re
 void ClientQueue::handle_unknown_outcome(Operation& operation, std::string_view reason) {
   // Otherwise: an INCR commits, its link ends before the reply, and the resend increments again.
   if (is_mutated("forget_lost_attempt")) return;
-  operation.may_have_effect = true;
+  operation.may_have_effect = operation.may_have_record = true;
   operation.evidence = Evidence::kLost;
   if (!operation.is_repeatable()) fail_operation(operation, fmt::format("UNKNOWN {}", reason));
 }
@@ -302,12 +302,12 @@ void ClientQueue::handle_unknown_outcome(Operation& operation, std::string_view 
 void ClientQueue::handle_barrier_reply(Operation& operation, const link::Reply& reply,
                                        std::string_view body) {
   if (reply.verdict == Verdict::kAnswered) {
-    needs_barrier_ = false;
+    needs_barrier_ = has_undecided_record_ = false;
     position_ = min_position_ = std::max(min_position_, reply.position);
     end_hold();
   } else if (reply.verdict == Verdict::kFailed || reply.verdict == Verdict::kUnauthenticated) {
     is_rejected_ |= reply.verdict == Verdict::kUnauthenticated;
-    if (is_discarding_) needs_barrier_ = false;  // No other credential is at hand.
+    if (is_discarding_) has_undecided_record_ = false;  // No other credential is at hand.
     finish_operation(operation, body);
     is_draining_ = true;
   } else {
@@ -479,6 +479,7 @@ void ClientQueue::fail_operation(Operation& operation, std::string_view error_li
   resp::Writer(reply).write_error(error_line);
   if (operation.may_have_effect) {
     ++host_->get_counters().unknown_count;
+    has_undecided_record_ |= operation.may_have_record;
     if (!std::exchange(needs_barrier_, true)) reopen_positions();
     is_draining_ = true;
   }
@@ -574,7 +575,8 @@ void ClientQueue::expire_operations() {
     ++host_->get_counters().expired_count;
     if (operation.may_have_effect && !is_mutated("expire_write_as_refused")) {
       fail_operation(operation, "UNKNOWN the write was not confirmed " + limit);
-    } else if (!operation.reply.empty()) {
+    } else if (!operation.reply.empty() &&
+               operation.lacking_node_mask == 0) {  // Or else only some nodes say so.
       finish_operation(operation, std::string(operation.reply));
     } else if (operation.kind == Kind::kWrite) {
       fail_operation(operation, "NOQUORUM no primary accepted the write " + limit);
@@ -609,9 +611,10 @@ void ClientQueue::discard_operations() {
   stop_blocking();
   if (sent_count_ > 0) return;
   // Otherwise: CLIENT KILL replies, and a logged write of the killed connection commits afterwards.
-  needs_barrier_ |= std::ranges::any_of(operations_, [](const Operation& operation) {
-    return operation.stage != Stage::kDone && operation.may_have_effect;
+  has_undecided_record_ |= std::ranges::any_of(operations_, [](const Operation& operation) {
+    return operation.stage != Stage::kDone && operation.may_have_record;
   });
+  needs_barrier_ = has_undecided_record_;  // Or else each retry on a new connection would outlast an outage.
   operations_.clear();
   next_index_ = reply_index_ = request_bytes_ = reply_bytes_ = write_bytes_ = large_count_ = 0;
   if (!needs_barrier_ || is_mutated("read_before_unknown_write")) return;

@@ -175,6 +175,7 @@ class ClientQueue {
   Epoch position_epoch_{};              // The newest whose history is known to have min_position_.
   bool has_own_position_ = false;       // See node::Pipeline.
   bool needs_barrier_ = false;          // min_position_ may not cover what the client has written or read.
+  bool has_undecided_record_ = false;   // A write that has left the queue may still commit.
   std::uint64_t credential_index_ = 0;  // Of the last write.
 };
 

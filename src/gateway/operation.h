@@ -61,6 +61,7 @@ struct Operation {
   bool can_split = false;        // It has several ids, and so could decide only some of them.
   bool allows_split = false;     // It is sent without link::Request::must_decide.
   bool may_have_effect = false;  // An attempt may have changed the database.
+  bool may_have_record = false;  // One of its own attempts, and not only its id, may be in the log.
   // The next attempt of this read is a write that changes nothing. The primary answers that only when each
   // earlier write of the client is decided.
   bool is_barrier = false;

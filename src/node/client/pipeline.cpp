@@ -147,16 +147,19 @@ void Pipeline::check_worker_deadline() {
   if (!worker_read_) return;
   if (requests_.empty() || requests_.front()->stage != Stage::kOnWorker) return worker_read_.reset();
   const StateSnapshot& state = thread_->get_state();
-  const bool has_alternative = worker_read_->is_blocking && !state.serving->is_primary;
-  const Duration timeout =
-      has_alternative ? kMaxStandbyPageDuration : get_hold_timeout(thread_->get_context().config);
+  Duration timeout = get_hold_timeout(thread_->get_context().config);
+  if (worker_read_->is_blocking && !state.serving->is_primary) timeout = kMaxStandbyPageDuration;
+  // A write that takes the whole timeout makes the gateway close the links of all its clients.
+  if (worker_read_->is_write) timeout /= 2;
   worker_read_->waits = {.deadline = worker_read_->start_time + timeout, .state_version = state.version};
   if (thread_->get_time() < worker_read_->waits.deadline) return;
-  worker_read_.reset();
+  bool is_write = std::exchange(worker_read_, std::nullopt)->is_write;
   for (std::unique_ptr<Request>& request : requests_) {
     if (request->stage != Stage::kOnWorker) break;
     auto refusal = std::make_unique<Request>();
     refusal->kind = Kind::kRead;
+    refusal->is_executed = std::exchange(is_write, false);  // The rest are reads.
+    if (refusal->is_executed) window_.remove_write(request->byte_count);
     refusal->refuse(
         Request::Outcome::kRedirected,
         fmt::format("TRYAGAIN this node's storage did not answer within {}", format_duration(timeout)));
@@ -351,10 +354,10 @@ void Pipeline::start_worker_reads() {
          requests_[reads.size()]->kind == Kind::kRead && !requests_[reads.size()]->is_large) {
     prepare_read(*reads.emplace_back(requests_[reads.size()].get()));
   }
-  if (const Request& first = *reads.front(); client_index_ && first.read) {
+  if (const Request& first = *reads.front(); client_index_) {
     const bool is_blocking =
-        first.read->log_read && first.read->log_read->block_timeout && !first.may_read_archive;
-    worker_read_ = {thread_->get_time(), is_blocking};
+        first.kind == Kind::kLogRead && first.read->log_read->block_timeout && !first.may_read_archive;
+    worker_read_ = {thread_->get_time(), is_blocking, first.kind == Kind::kLoadPayloads};
   }
   thread_->read_on_worker(std::move(reads));
   check_worker_deadline();

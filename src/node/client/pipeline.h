@@ -92,6 +92,7 @@ class Pipeline {
   struct WorkerRead {
     TimePoint start_time;
     bool is_blocking = false;  // A LOG.READ BLOCK of this node's own log.
+    bool is_write = false;     // It has executed, and loads the payloads of its reply.
     WaitSummary waits;
   };
 

@@ -201,6 +201,15 @@ TEST_F(ClientQueueClusterTest, ReadWaitsForTheRecordOfARefusedRetry) {
   EXPECT_THAT(attempts_.back().frame, HasSubstr("CHECK"));
 }
 
+TEST_F(ClientQueueClusterTest, DiscardedQueueDoesNotWaitForAnotherConnectionsRecord) {
+  add_command({"TRANSFER", "t", "a", "b", "1"});
+  answer_attempt({.verdict = Verdict::kUnlogged});
+  queue_.stop_holding();
+  answer_attempt({.verdict = Verdict::kRefusedRetry}, "-UNKNOWN\r\n");
+  queue_.discard_operations();
+  EXPECT_TRUE(queue_.is_empty());
+}
+
 TEST_F(ClientQueueClusterTest, DiscardedQueueLastsUntilItsUnconfirmedWriteIsDecided) {
   add_command({"SET", "key", "1"});
   queue_.stop_holding();

@@ -201,9 +201,7 @@ class QueueSimulation final : private QueueHost {
         return fmt::format("{}: {} got {}", problem, command, reply);
       };
       if (code == "-TRIMMED" || code == "-ERR") {
-        // After the hold timeout, the last refusal is the reply.
-        if (ModelCluster::get_holder_index(command) != ModelCluster::kNodeCount &&
-            options_.hold_timeout == 1h)
+        if (ModelCluster::get_holder_index(command) != ModelCluster::kNodeCount)
           return report("one node's refusal");
       } else if (const auto record = std::ranges::find(log, command); record == log.end()) {
         if (code == ":" && command[0] != 'R' && command[0] != 'L') return report("lost write");

@@ -184,5 +184,25 @@ TEST_F(LinkReplyTest, MissingLogIsOnlyThisNodesVerdict) {
   EXPECT_THAT(old_reply.body, StartsWith("-TRIMMED"));
 }
 
+TEST(LinkDeadlineTest, RequestsThatWaitForAHungDiskAreAnswered) {
+  config::Config config = FakeNode::make_config();
+  config.gateway = {.hold_timeout = std::chrono::milliseconds(200)};
+  FakeNode node(config);
+  node.connect().call("TRANSFER t a b 1 document");
+  for (int count = 0; count < 3; ++count) {
+    node.connect().call("SET key " + std::string(700 * kKiB, 'v'));
+    node.apply_log();
+  }
+  get_or_throw(node.get_log().trim(node.get_log().get_end_lsn(), [](Lsn, Lsn) { return false; }));
+  TestLink gateway(node);
+  // The visitor holds the lock that each read of a stored payload needs.
+  get_or_throw(node.get_storage().scan_payloads(Lsn{}, [&](const auto& /*payload*/) {
+    EXPECT_EQ(gateway.call({"TRANSFER.GET t"}).verdict, Verdict::kRefused);
+    EXPECT_EQ(gateway.call({"TRANSFER.RESOLVE t"}).verdict, Verdict::kUnknown);
+    return false;
+  }));
+  wait_until([&] { return gateway.call({"TRANSFER.GET t"}).verdict == Verdict::kAnswered; });
+}
+
 }  // namespace
 }  // namespace sitelog::node

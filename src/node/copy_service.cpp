@@ -17,7 +17,7 @@
 namespace sitelog::node {
 namespace {
 
-constexpr Duration kHandoverRetryDelay = std::chrono::seconds(1);
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 replication::CopyOrigin add_backfill_settings(replication::CopyOrigin origin, const config::Config& config,
                                               NodeStorage& storage) {
@@ -258,6 +258,24 @@ std::string_view CopyService::find_backfill_pause_reason() const {
   return replica_.is_catching_up() ? "it is catching up" : "";
 }
 
+// Only the durable store releases missing log. Otherwise: the last missing payloads are archived or expire,
+// and an idle node fails `verify` until its next flush.
+void CopyService::flush_store_for_backfill() {
+  if (is_flushing_store_ || !backfill_.is_active() || !backfill_.get_missing_payloads().empty() ||
+      !storage_.has_store())
+    return;
+  const LsnRanges required_log = store::list_required_ranges(origin_.get_durable_state());
+  if (intersect_ranges(origin_.log.get_missing_ranges(), required_log).empty()) return;
+  is_flushing_store_ = true;
+  client_.get_host().run_job([this] { return storage_.get_store().flush(); },
+                             [this](const Result<>& flushed) {
+                               if (!flushed)
+                                 spdlog::warn("cannot flush the store: {}", flushed.error().message);
+                               client_.get_host().set_timer(kRetryDelay,
+                                                            [this] { is_flushing_store_ = false; });
+                             });
+}
+
 // Otherwise: the copy fills the disk, and a node that the commits need stops acknowledging.
 bool CopyService::lacks_space_for_replacement() const {
   return rebuild_ && rebuild_->keeps_log() && rebuild_->get_remaining_bytes() > spare_bytes_ &&
@@ -287,6 +305,7 @@ bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
   if (supervise_repairs() || supervise_rebuild()) return true;
   backfill_.handle_tick(find_backfill_pause_reason());
+  flush_store_for_backfill();
   is_log_pinned_ = rebuild_ && rebuild_->keeps_log() && !is_space_low;
 
   std::optional<consensus::CatchUpStatus> status;
@@ -386,7 +405,7 @@ bool CopyService::supervise_rebuild() {
         spdlog::warn("cannot prepare the restart on the copy yet: {}", result.error().message);
         // The next Copier checks the copy again, and replaces a checkpoint that is damaged.
         if (result.error().code == ErrorCode::kCorruption) rebuild_->request_stop();
-        client_.get_host().set_timer(kHandoverRetryDelay, [this] { handover_ = Handover::kDue; });
+        client_.get_host().set_timer(kRetryDelay, [this] { handover_ = Handover::kDue; });
       });
   return false;
 }

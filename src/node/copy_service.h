@@ -52,6 +52,7 @@ class CopyService {
   bool can_accept_deferred_log() const;
   bool is_checkpoint_on_history() const;
   std::string_view find_backfill_pause_reason() const;
+  void flush_store_for_backfill();
   bool lacks_space_for_replacement() const;
   bool does_log_cover_replacement() const;
   // Both return true if the node must restart.
@@ -85,6 +86,7 @@ class CopyService {
       Handover::kDue;  // Of a complete rebuild's files to the nodes that copy them from here.
   // A copy, also one that an earlier incarnation left, is obsolete once the log grows beyond this.
   std::optional<Lsn> rebuild_base_lsn_ = storage_.get_end_lsn();
+  bool is_flushing_store_ = false;
   bool is_discarding_ = false;  // No copy starts while a job moves the obsolete one aside.
 };
 

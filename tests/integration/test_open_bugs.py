@@ -20,7 +20,6 @@ SCRIPT_TIMEOUT = 900
 LIGHT_SCRIPTS = [
     "clients/client-info-breaks-redis-py",
     "failover/hung-standby-counts-without-monitor",
-    "gateway/known-password-is-cached-per-thread",
     "operations/can-stop-host-ignores-client-address",
     "operations/doctor-misses-etcd-in-one-site",
     "operations/max-replay-bytes-false-difference",
@@ -55,7 +54,6 @@ HEAVY_SCRIPTS = [
     "storage/change-feed-stuck-after-payload-loss",
     "storage/failed-store-reports-healthy",
     "storage/log-position-fails-after-payload-loss",
-    "storage/verify-fails-after-archived-backfill",
     "storage/verify-passes-store-that-cannot-open",
 ]
 

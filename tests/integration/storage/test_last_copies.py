@@ -1,9 +1,11 @@
-"""A node that lacks old payloads keeps its store after a crash, and takes them back from a backup."""
+"""A node that lacks old payloads keeps its store in a crash, and relies on a backup or the archive."""
 
 import pathlib
 import shutil
 
+from ..support.polling import wait_until
 from ..support.storage import SMALL_SEGMENTS, assert_payloads, write_transfers
+from .test_archive import wait_until_archived
 from .test_site_return import SLOW_LINK, get_missing_bytes
 
 DR_NODES = ("dr1", "dr2")
@@ -39,3 +41,19 @@ def test_incomplete_site_takes_over_after_a_crash_and_gets_its_payloads_from_a_b
     for name in DR_NODES:
         assert_payloads(cluster.open_connection(name), positions)
         assert "did not fit its log" not in cluster.read_log(name)
+
+
+def test_verify_passes_once_the_missing_payloads_are_archived(make_cluster):
+    cluster = make_cluster("--archive", "--sites", "main=2,dr=1", "--rule", "ANY 1 OF remote",
+                           settings=SMALL_SEGMENTS | {"replication.catch_up_rate": "1MiB"})
+    wait_until_archived(cluster, write_transfers(cluster.connect_primary(), "first", 1))
+    location = cluster.directory / "archive/dr"
+    location.rename(cluster.directory / "unmounted")
+    write_transfers(cluster.connect_primary(), "old", 128)
+    cluster.wipe_processes("main2")
+    cluster.start_processes("main2")
+    cluster.wait_for_status(lambda status: get_missing_bytes(status, "main2"), "main2 lacks payloads")
+
+    (cluster.directory / "unmounted").rename(location)
+    cluster.wait_for_status(lambda status: not get_missing_bytes(status, "main2"), "they are archived")
+    wait_until(lambda: cluster.run_admin_command("verify", check=False).returncode == 0, "verify passes")

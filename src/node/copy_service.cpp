@@ -258,14 +258,15 @@ std::string_view CopyService::find_backfill_pause_reason() const {
   return replica_.is_catching_up() ? "it is catching up" : "";
 }
 
-// Only the durable store releases missing log. Otherwise: the last missing payloads are archived or expire,
-// and an idle node fails `verify` until its next flush.
+// Only the durable store releases missing log. Otherwise: the last missing payloads are archived, and an idle
+// node fails `verify` until its next flush. DiskMaintenance flushes after an expiry.
 void CopyService::flush_store_for_backfill() {
   if (is_flushing_store_ || !backfill_.is_active() || !backfill_.get_missing_payloads().empty() ||
       !storage_.has_store())
     return;
-  const LsnRanges required_log = store::list_required_ranges(origin_.get_durable_state());
-  if (intersect_ranges(origin_.log.get_missing_ranges(), required_log).empty()) return;
+  const LsnRanges archived_log = intersect_ranges(store::list_required_ranges(origin_.get_durable_state()),
+                                                  origin_.get_applied_state().archive.ranges);
+  if (intersect_ranges(origin_.log.get_missing_ranges(), archived_log).empty()) return;
   is_flushing_store_ = true;
   client_.get_host().run_job([this] { return storage_.get_store().flush(); },
                              [this](const Result<>& flushed) {

@@ -77,6 +77,18 @@ TEST_P(SiteLossRuleTest, NodeThatHasJustStartedIsNoEvidence) {
   EXPECT_FALSE(wait_for_weak_rule(12s));
 }
 
+TEST_P(SiteLossRuleTest, MessageThatIsNotForTheReplicaRestartsTheTimeout) {
+  start_cluster();
+  add_isolation("dr");
+  run_for(5s);
+  consensus::PeerMessage message;
+  message.mutable_copy_response();
+  Process& primary = *find_processes("main1").at(0);
+  primary.run_step([&] { primary.handle_message("dr1", message); });
+  EXPECT_FALSE(wait_for_weak_rule(9800ms));
+  EXPECT_TRUE(wait_for_weak_rule(3s));
+}
+
 // Catches: weaken_for_any_site
 TEST_P(SiteLossRuleTest, LostSiteThatTheRuleDoesNotNeedIsNoCause) {
   add_node("third1");

@@ -174,12 +174,18 @@ bool may_have_payload_files(env::FileSystem& file_system, const std::filesystem:
   const auto names = file_system.list_directory(directory);
   if (!names) return names.error().code != ErrorCode::kNotFound;
   const std::string value_header = make_blob_header(kKeyValueFamilyId, kValueBlobCompression);
+  const std::size_t placeholder_bytes =
+      value_header.size() + sizeof(BlobRecordHeader) + (sizeof(Lsn) + 1) + 1 + kBlobFooterBytes;
   return std::ranges::any_of(*names, [&](const std::string& name) {
     if (!name.ends_with(".blob")) return false;
-    const auto header = file_system.open_file(directory / name, env::OpenMode::kRead, env::Caching::kBuffered)
-                            .and_then([&](const auto& file) { return file->read(0, value_header.size()); });
-    // A crash can leave an empty file.
-    return !header || (!header->empty() && header->get_view() != value_header);
+    const auto prefix = file_system.open_file(directory / name, env::OpenMode::kRead, env::Caching::kBuffered)
+                            .and_then([&](const auto& file) { return file->read(0, placeholder_bytes + 1); });
+    if (!prefix) return true;
+    // A crash can leave an empty file. Only a placeholder has a key that is longer than an LSN.
+    const bool is_placeholder =
+        prefix->size() == placeholder_bytes &&
+        load_value<std::uint64_t>(prefix->data() + value_header.size()) == sizeof(Lsn) + 1;
+    return !prefix->empty() && !is_placeholder && !prefix->get_view().starts_with(value_header);
   });
 }
 

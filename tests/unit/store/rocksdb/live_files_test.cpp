@@ -118,6 +118,8 @@ TEST_F(LiveFilesTest, ExpiredBlobFileIsDeletedWhileEveryCheckpointIsIngested) {
     write_and_flush(rows);
   }
   EXPECT_FALSE(std::filesystem::exists(blob_path));
+  storage_.reset();
+  EXPECT_FALSE(may_have_payload_files(env::get_posix_file_system(), path_));
 }
 
 TEST_F(LiveFilesTest, DeletedBlobFileIsReportedByTheOpen) {

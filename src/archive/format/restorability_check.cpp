@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "archive/format/archive_reader.h"
-#include "archive/format/object_upload.h"
+#include "archive/format/checkpoint_writer.h"
 #include "archive/format/restorable_ranges.h"
 
 namespace sitelog::archive {
@@ -12,22 +12,6 @@ namespace {
 
 // Each site takes its own checkpoints, so the first ones after a gap start at slightly different times.
 constexpr std::int64_t kMaxCheckpointDelayMs = 600'000;
-
-Result<> copy_objects(ObjectStore& source, const CheckpointName& name, ObjectStore& store) {
-  const Result<SharedBytes> bytes = source.read_object(format_manifest_name(name));
-  const Result<CheckpointManifest> manifest = bytes.and_then(std::bind_front(parse_manifest, name));
-  SITELOG_RETURN_IF_ERROR(manifest);
-  for (const CheckpointFile& file : manifest->files()) {
-    for (const std::string& hash : file.chunk_hashes()) {
-      const std::string chunk_name = format_chunk_name(name, hash);
-      const Result<SharedBytes> chunk =
-          source.read_object(chunk_name).and_then(std::bind_front(check_chunk, hash));
-      SITELOG_RETURN_IF_ERROR(chunk);
-      SITELOG_RETURN_IF_ERROR(upload_object(store, chunk_name, chunk->get_view()));
-    }
-  }
-  return upload_object(store, manifest->name(), bytes->get_view());
-}
 
 class LocationCheck {
  public:
@@ -54,7 +38,9 @@ class LocationCheck {
           store_->get_url(), format_manifest_name(*range.checkpoint),
           fmt::format("it is missing, and no other checkpoint restores LSN {}", range.first_lsn)});
       if (!options_.should_repair) continue;
-      const Result<> copied = copy_objects(*source.store_, *range.checkpoint, *store_);
+      // The stores of a command wait between their own retries.
+      const Result<> copied =
+          copy_checkpoint({source.store_}, *range.checkpoint, *store_, {.first_retry_delay = Duration{}});
       problem.is_repaired = copied.has_value();
       if (!copied) problem.description += ", and its repair failed: " + copied.error().message;
       scan_location();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "archive/format/carried_log.h"
 #include "archive/state/archive_state.h"
 #include "copy/copy_check.h"
 #include "copy/file_writer.h"
@@ -113,7 +114,7 @@ std::optional<RestoreBase> CheckpointLoader::load_checkpoint(const path& directo
   return std::nullopt;
 }
 
-// create_restored_node names the payloads that neither the checkpoint nor an object has.
+// create_restored_node names the payloads that neither a checkpoint nor an object has.
 void CheckpointLoader::download_base(const archive::CheckpointName& name, const path& directory) {
   const replication::CopyDisk& disk = replication::get_posix_copy_disk();
   const archive::Locations& locations = history_.get_reader().get_locations();
@@ -132,6 +133,25 @@ void CheckpointLoader::download_base(const archive::CheckpointName& name, const 
   for (const LsnRange range : get_or_throw(history_.list_stored_log(ranges))) {
     written_lsn = download_log(history_, {std::max(range.begin, written_lsn), range.end}, segment_bytes_,
                                directory / "log");
+  }
+  add_carried_log(
+      name,
+      get_or_throw(archive::list_absent_log(state.log_payload_ranges, disk.file_system, directory / "log")),
+      directory / "log");
+}
+
+// Otherwise: a node that was still copying old payloads has taken the newest checkpoint, and the restore
+// loses payloads that an older one carries.
+void CheckpointLoader::add_carried_log(const archive::CheckpointName& base, LsnRanges absent_log,
+                                       const path& log_directory) {
+  if (absent_log.empty()) return;
+  const archive::Restorability all =
+      get_or_throw(scanner_.find_restorable_ranges({.lists_all_ranges = true}));
+  for (const archive::RestorableRange& range : all.ranges) {
+    if (absent_log.empty() || !range.checkpoint || range.checkpoint == base) continue;
+    absent_log = get_or_throw(
+        archive::download_carried_log(history_.get_reader().get_locations(), *range.checkpoint, absent_log,
+                                      replication::get_posix_copy_disk(), log_directory));
   }
 }
 

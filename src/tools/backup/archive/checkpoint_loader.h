@@ -22,6 +22,8 @@ class CheckpointLoader {
   archive::RestorableRange choose_range();
   std::string explain_refusal();
   void download_base(const archive::CheckpointName& name, const std::filesystem::path& directory);
+  void add_carried_log(const archive::CheckpointName& base, LsnRanges absent_log,
+                       const std::filesystem::path& log_directory);
 
   ArchivedHistory& history_;
   const Lsn cut_lsn_;

@@ -8,8 +8,8 @@
 
 **Cause.** The primary waited for its copy of the old log, also if no member had it. A checkpoint would have failed on the absent payloads too. In the seeds, the oracle was wrong: its operator never ran `archive skip` after a fault had destroyed the last copy.
 
-**Fix.** The archive starts at once, and the log that no member has [becomes a gap](../decisions/archive-gaps.md). A checkpoint omits payloads of which it finds no copy, and another is due when the uploader gets them.
+**Fix.** The archive starts at once, and the log that no member has [becomes a gap](../decisions/archive-gaps.md). A checkpoint omits payloads that no reachable member and no earlier checkpoint has, and another is due when the uploader gets them.
 
 **Test.** `ArchiveTest.ArchiveStartsAfterTheLossOfOldPayloads`, `ArchiveTest.OperatorSkipsUnarchivedLogThatNoMemberCanCopy` and `CheckpointTest.NodeThatLacksPayloadsTakesThemFromThePreviousCheckpoint`.
 
-**Cost.** An uploader that is still copying the payloads of a gap can upload two checkpoints in place of one. Release 0.4.0 cannot use a checkpoint that lacks payloads.
+**Cost.** Release 0.4.0 cannot use a checkpoint that lacks payloads.

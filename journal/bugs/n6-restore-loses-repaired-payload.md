@@ -12,4 +12,4 @@
 
 **Test.** `CheckpointTest.CheckpointCanBeImprovedOnceItsDamagedFrameIsRepaired`.
 
-**Cost.** One checkpoint for each repair. The second part of N6 stays: copies of one frame that are damaged in different bytes are not pieced together (N11).
+**Cost.** One checkpoint for each repair. The second part of N6, a frame whose copies are damaged in different bytes, belongs to the nodes' repair (N11).

@@ -11,8 +11,12 @@ those payloads as lost.
 **Cause.** Two changes before the release of 0.5.0 met: a checkpoint omits payloads that its node lacks, and a restore
 goes on without them.
 
-**Fix.** A restore takes each payload segment that its checkpoint lacks from any other checkpoint of the history.
+**Fix.** A restore takes each payload segment that its checkpoint lacks from any other checkpoint of the history. So that
+one location suffices too, a checkpoint omits payloads only if no reachable member has them. It also takes segments from
+the checkpoint that the fill has copied, and another is due if that one has payloads that the newest lacks.
 
-**Test.** `CarriedLogTest.FillsOnlyTheGapsBetweenSegmentsWithOtherBoundaries`.
+**Test.** `CarriedLogTest.FillsOnlyTheGapsBetweenSegmentsWithOtherBoundaries` and
+`CheckpointTest.NodeThatLacksPayloadsTakesThemFromThePreviousCheckpoint`.
 
-**Cost.** In that case the restore reads the header of every log object, and may read every manifest.
+**Cost.** In that case the restore reads the header of every log object, and may read every manifest. A returned site's
+own checkpoint waits for the copy of those payloads, or of the other location's checkpoint.

@@ -15,6 +15,6 @@ The planner has no rule of its own for what restores. It calls `RestorabilitySca
 | How does an upload survive a change of the uploader? | The new uploader reuses the chunks: two nodes' table files share none. The primary keeps the uploader: a failing one must be replaced | The old uploader finishes. The trim record names it, so that the new one waits |
 | Which checkpoints does a fill copy? | All: years of them, which only make old restores faster | The first usable one in each range between gaps |
 | Which thread copies them? | The uploading one: a hung directory in a lost site would end the surviving site's checkpoints | A second one |
-| What if the node lacks payloads of a gap? | Fail: after their loss, the cluster would never get a checkpoint | Take them from the previous checkpoint, or omit them. Another checkpoint is due when the uploader has them |
+| What if the node lacks payloads of a gap? | Fail: after their loss, the cluster would never get a checkpoint. Always omit them: [a restore lost payloads that existed](../bugs/returned-site-checkpoint-lacks-payloads.md) | Take them from an earlier checkpoint. Omit them only if no reachable member has them. Another checkpoint is due when the uploader or its location has them |
 
 The delay between uploads doubles, up to 10 minutes, until a scan finds a usable checkpoint. Otherwise a defect that every new checkpoint shares would fill the location.

@@ -2,7 +2,7 @@
 
 **Problem.** A trim record says that log was archived. The trim follows up to `local_log_bytes` later, which can be days. A rollback, an incomplete copy or a stop during a fill made the record false meanwhile ([N2](../bugs/n2-rollback-during-uploads-leaves-hole.md), [N3](../bugs/n3-stop-during-fill-trims-single-copy.md), [N4](../bugs/n4-incomplete-copy-counts-as-complete.md)).
 
-**Invariant** (`TrimVerifier`). Log counts as verified only if this node has found its objects, within the last 10 s, in the locations that the rule requires, and under their logged ids. An error verifies nothing.
+**Invariant** (`TrimVerifier`). Log counts as verified only if this node has found its objects, within the last 10 s, in the locations that the rule requires, and under their logged ids. A slow check adds its own duration to that limit. An error verifies nothing.
 
 | Option | Result |
 |---|---|

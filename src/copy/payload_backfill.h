@@ -23,6 +23,8 @@ class PayloadBackfill {
   void handle_tick(std::string_view pause_reason);
 
   bool is_active() const { return !missing_log_.empty(); }
+  // Whether a reachable member has some of the log that this node needs, or has not been asked yet.
+  bool is_log_offered() const { return is_active() && is_offered_; }
   // Returns the part of the missing log that the store requires. The rest only serves LOG.READ.
   const LsnRanges& get_missing_payloads() const { return missing_payloads_; }
   std::uint64_t get_bytes_per_second() const { return rate_.get_bytes_per_second(); }

@@ -37,6 +37,7 @@ class CopyService {
   consensus::LogHealth get_log_health(std::int64_t scrub_time_ms) const;
   // The applied frames that this node has repeatedly failed to repair from any member.
   const LsnRanges& get_unrepairable_log() const { return state_.unrepairable_log; }
+  bool can_copy_missing_log() const { return backfill_.is_log_offered(); }
 
  private:
   enum class Handover : std::uint8_t { kDue, kRunning, kDone };

@@ -211,7 +211,8 @@ void Node::handle_tick() {
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
   archive_.handle_tick(is_primary_, maintenance_.get_spare_bytes());
-  checkpoints_.handle_tick(maintenance_.is_space_low_for_copies(), copies_.get_unrepairable_log());
+  checkpoints_.handle_tick({maintenance_.is_space_low_for_copies(), copies_.can_copy_missing_log(),
+                            copies_.get_unrepairable_log()});
   clients_.handle_tick(get_time());
 }
 

@@ -45,6 +45,12 @@ std::vector<CarriedSegment> list_carried_segments(const CheckpointManifest& mani
   return segments;
 }
 
+LsnRanges list_carried_log(const CheckpointManifest& manifest) {
+  LsnRanges ranges;
+  for (const CarriedSegment& segment : list_carried_segments(manifest)) ranges.push_back(segment.range);
+  return ranges;
+}
+
 class CheckpointWriter {
  public:
   CheckpointWriter(ObjectStore& store, const CheckpointName& name, const UploadControl& control)
@@ -174,10 +180,12 @@ Result<LsnRanges> reuse_segments(CheckpointWriter& writer, const CheckpointName&
   LsnRanges reused_log;
   if (!previous_manifest && is_missing_or_damaged(previous_manifest.error())) return reused_log;
   SITELOG_RETURN_IF_ERROR(previous_manifest);
+  const LsnRanges carried_log = list_carried_log(manifest);
   for (const CarriedSegment& segment : list_carried_segments(*previous_manifest)) {
     const bool is_needed = overlaps_range(absent_log, segment.range) ||
                            (segment.damage_record == nullptr && overlaps_range(damaged_log, segment.range));
-    if (!is_needed || segment.range.end > Lsn{manifest.lsn()}) continue;
+    if (!is_needed || segment.range.end > Lsn{manifest.lsn()} || overlaps_range(carried_log, segment.range))
+      continue;
     // A damage record has the same chunks as its segment.
     const Result<> copied = writer.copy_chunks(previous, *segment.file, download);
     if (!copied && is_missing_or_damaged(copied.error())) continue;
@@ -196,13 +204,19 @@ Result<> add_segments(CheckpointWriter& writer, const replication::CopyDisk& dis
   LsnRanges segments =
       intersect_ranges(replication::list_segments(log, Lsn{manifest.lsn()}), upload.unarchived_ranges);
   std::erase_if(segments, [&](LsnRange segment) { return !overlaps_range(payloads, segment); });
-  const LsnRanges absent_log = subtract_ranges(payloads, segments);
-  if (upload.previous && (!absent_log.empty() || !upload.unrepairable_log.empty())) {
-    const Result<LsnRanges> reused_log = reuse_segments(
-        writer, *upload.previous, absent_log, intersect_ranges(segments, upload.unrepairable_log), manifest);
+  LsnRanges absent_log = subtract_ranges(payloads, segments);
+  for (const CheckpointName& name : upload.earlier_checkpoints) {
+    const LsnRanges damaged_log = intersect_ranges(segments, upload.unrepairable_log);
+    if (absent_log.empty() && damaged_log.empty()) break;
+    const Result<LsnRanges> reused_log = reuse_segments(writer, name, absent_log, damaged_log, manifest);
     SITELOG_RETURN_IF_ERROR(reused_log);
     segments = subtract_ranges(segments, *reused_log);
+    absent_log = subtract_ranges(absent_log, *reused_log);
   }
+  // Otherwise: a node that is still copying its log uploads the newest checkpoint, and a restore from it
+  // loses payloads that other members and checkpoints have.
+  if (!absent_log.empty() && !upload.may_omit_payloads)
+    return tl::unexpected(replication::make_missing_payload_error(absent_log.front()));
   LsnRanges intact_log = segments;
   for (const LsnRange candidate : intersect_ranges(segments, upload.unrepairable_log)) {
     const Result<LsnRanges> damaged_log =
@@ -290,16 +304,22 @@ bool can_improve_checkpoint(const CheckpointManifest& manifest, const log::Log& 
   const LsnRanges stored_log = merge_ranges(replication::list_segments(log, Lsn{manifest.lsn()}));
   const LsnRanges payloads =
       intersect_ranges(intersect_ranges(payload_ranges, *unarchived_ranges), stored_log);
-  LsnRanges carried_log;
   for (const CarriedSegment& segment : list_carried_segments(manifest)) {
-    carried_log.push_back(segment.range);
     if (segment.damage_record != nullptr && overlaps_range(payloads, segment.range) &&
         contains_range(stored_log, segment.range) &&
         count_bytes(replication::find_damaged_frames(log, segment.range.begin, segment.range.end)) <
             segment.range.end - segment.range.begin)
       return true;
   }
-  return !subtract_ranges(payloads, carried_log).empty();
+  return !subtract_ranges(payloads, list_carried_log(manifest)).empty();
+}
+
+bool has_omitted_payloads(const CheckpointManifest& manifest, const CheckpointManifest& earlier_manifest,
+                          const LsnRanges& payload_ranges) {
+  const LsnRanges carried_log = list_carried_log(manifest);
+  return std::ranges::any_of(list_carried_log(earlier_manifest), [&](LsnRange segment) {
+    return overlaps_range(payload_ranges, segment) && !overlaps_range(carried_log, segment);
+  });
 }
 
 }  // namespace sitelog::archive

@@ -24,13 +24,13 @@ struct CheckpointUpload {
   std::int64_t unix_time_ms = 0;
   LsnRanges unarchived_ranges;  // At frame boundaries.
   LsnRanges unrepairable_log;   // The checkpoint carries such frames unverified; any other damage fails it.
-  // A checkpoint of this history in the location. It supplies the segments that the node lacks or has
-  // damaged.
-  std::optional<CheckpointName> previous;
+  // Checkpoints of this history in the location. They supply the segments that the node lacks or has damaged.
+  std::vector<CheckpointName> earlier_checkpoints;
+  bool may_omit_payloads = false;  // No member can supply the log that the node lacks.
 };
 
 // Takes a checkpoint of `origin`, verifies its files, and uploads them. It reads every chunk back, also one
-// of an earlier checkpoint, and replaces it if it is damaged. It omits payloads of which it finds no copy.
+// of an earlier checkpoint, and replaces it if it is damaged.
 Result<CheckpointName> upload_checkpoint(ObjectStore& store, const replication::CopyDisk& disk,
                                          const replication::CopyOrigin& origin,
                                          const CheckpointUpload& upload, const UploadControl& control = {});
@@ -43,5 +43,9 @@ Result<> copy_checkpoint(const Locations& sources, const CheckpointName& name, O
 // `payload_ranges` are those of the node's store.
 bool can_improve_checkpoint(const CheckpointManifest& manifest, const log::Log& log,
                             const LsnRanges& payload_ranges);
+
+// Returns whether `earlier_manifest` carries some of `payload_ranges` that `manifest` lacks.
+bool has_omitted_payloads(const CheckpointManifest& manifest, const CheckpointManifest& earlier_manifest,
+                          const LsnRanges& payload_ranges);
 
 }  // namespace sitelog::archive

@@ -30,8 +30,7 @@ Result<CheckpointAssessment> CheckpointPlanner::assess_checkpoints(const Archive
   if (range != nullptr && !range->missing_log.empty()) range = nullptr;
   // A restore takes the frame before the checkpoint from a log object.
   const Lsn gap_end_lsn = list_object_ranges(state).back().begin;
-  CheckpointAssessment assessment{
-      .previous = base, .min_lsn = gap_end_lsn + 1, .defect = restorability->defect};
+  CheckpointAssessment assessment{.min_lsn = gap_end_lsn + 1, .defect = restorability->defect};
   if (range != nullptr && end_lsn > gap_end_lsn) assessment.restorable_lsn = range->first_lsn;
   if (end_lsn == Lsn{} && gap_end_lsn == Lsn{}) assessment.restorable_lsn = Lsn{};
 
@@ -43,7 +42,11 @@ Result<CheckpointAssessment> CheckpointPlanner::assess_checkpoints(const Archive
     if (name.unix_time_ms <= unix_time_ms + kMaxClockSkewMs)
       assessment.time_ms = std::max(assessment.time_ms, name.unix_time_ms);
   }
-  if (!names->empty()) assessment.previous = assessment.newest.value_or(names->back());
+  if (const auto last = names->empty() ? base : assessment.newest.value_or(names->back()))
+    assessment.earlier_checkpoints.push_back(*last);
+  const auto first = std::ranges::upper_bound(*names, gap_end_lsn, {}, &CheckpointName::lsn);
+  if (first != names->end() && *first != assessment.earlier_checkpoints.front())
+    assessment.earlier_checkpoints.push_back(*first);
   if (assessment.newest) assessment.min_lsn = assessment.newest->lsn;
   return assessment;
 }

@@ -22,10 +22,11 @@ struct CheckpointAssessment {
   // location's end, it has not been examined yet.
   std::optional<CheckpointName> newest;
   std::int64_t time_ms = 0;  // The last time of such a checkpoint that is not in the future, or 0.
-  std::optional<CheckpointName> previous;  // As in CheckpointUpload.
-  std::optional<Lsn> restorable_lsn;       // As in CheckpointReport.
-  Lsn min_lsn;                             // Of a new checkpoint.
-  std::string defect;                      // As in Restorability. No checkpoint ends it.
+  // For CheckpointUpload: the newest checkpoint, and the first after the last gap, which a fill copies.
+  std::vector<CheckpointName> earlier_checkpoints;
+  std::optional<Lsn> restorable_lsn;  // As in CheckpointReport.
+  Lsn min_lsn;                        // Of a new checkpoint.
+  std::string defect;                 // As in Restorability. No checkpoint ends it.
 };
 
 // For one location and one branch. Not thread-safe.

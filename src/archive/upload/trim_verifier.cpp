@@ -46,7 +46,7 @@ bool TrimVerifier::is_verified(const Request& request) const {
     const auto evidence = request.evidence.find(entry.site());
     return evidence != request.evidence.end() && !entry.location_id().empty() &&
            evidence->second.location_id == entry.location_id() &&
-           host_.get_time() - evidence->second.time < kEvidenceLifetime;
+           host_.get_time() < evidence->second.expiry_time;
   });
 }
 
@@ -92,7 +92,7 @@ void TrimVerifier::start_check(const ArchiveEntry& entry, Location& location, Ls
        thread_count = thread_count_] {
         return check_objects(*store, location_id, *state, range, thread_count);
       },
-      [this, &location, entry, generation = state_->generation(),
+      [this, &location, entry, generation = state_->generation(), start_time = host_.get_time(),
        segments = std::move(segments)](const Result<ObjectCheck>& check) {
         location.is_checking = false;
         location.error = check ? "" : make_printable(check.error().message);
@@ -104,11 +104,15 @@ void TrimVerifier::start_check(const ArchiveEntry& entry, Location& location, Ls
           *location.missing_object->mutable_rewound_end() = *check->rewound_end;
         }
         const TimePoint now = host_.get_time();
+        // It lasts until the next check has ended. Otherwise: two slow locations never count at the same
+        // time.
+        const Duration lifetime = kEvidenceLifetime + (now - start_time);
         for (const LsnRange segment : segments) {
           const auto request = requests_.find(segment.begin);
           if (request == requests_.end() || request->second.end_lsn != segment.end) continue;
           const bool is_held = check && !overlaps_range(check->missing_log, segment);
-          request->second.evidence[entry.site()] = {now, now + (check ? kEvidenceLifetime / 2 : kRetryDelay),
+          request->second.evidence[entry.site()] = {now + lifetime,
+                                                    now + (check ? kEvidenceLifetime / 2 : kRetryDelay),
                                                     is_held ? entry.location_id() : ""};
         }
       });

@@ -12,7 +12,8 @@ namespace sitelog::archive {
 // Supplies a node's evidence for deleting archived log. It runs on the host's thread.
 //
 // Invariant: log counts as verified only if this node has found its objects, within the last 10 s, in the
-// locations that the rule requires, and under their logged ids. An error verifies nothing.
+// locations that the rule requires, and under their logged ids. A slow check adds its own duration to that
+// limit. An error verifies nothing.
 class TrimVerifier {
  public:
   // `host` must outlive the verifier. `thread_count` is as in ScanOptions.
@@ -36,7 +37,7 @@ class TrimVerifier {
     std::optional<consensus::MissingObject> missing_object;
   };
   struct Evidence {
-    TimePoint time;
+    TimePoint expiry_time;
     TimePoint next_check_time;
     std::string location_id;  // Empty unless the location had the objects.
   };

@@ -16,7 +16,7 @@ class CheckpointService {
       : archive_(archive), disk_(disk), origin_(std::move(origin)), interval_(interval) {}
 
   // Low disk space cancels the uploads, because a checkpoint keeps files that compactions have replaced.
-  void handle_tick(bool is_space_low, const LsnRanges& unrepairable_log);
+  void handle_tick(const CheckpointConditions& conditions);
 
  private:
   ArchiveService& archive_;

@@ -58,19 +58,19 @@ class ScanTimer {
 
 }  // namespace
 
-void CheckpointUploader::update(const CheckpointTarget& target, bool is_space_low,
-                                const LsnRanges& unrepairable_log) {
+void CheckpointUploader::update(const CheckpointTarget& target, const CheckpointConditions& conditions) {
   const std::lock_guard lock(mutex_);
   const bool has_changed = get_identity(target) != get_identity(inputs_.target);
   // A checkpoint keeps files that compactions have replaced.
-  if (has_changed || (is_space_low && !inputs_.is_space_low)) upload_worker_.thread.request_stop();
+  if (has_changed || (conditions.is_space_low && !inputs_.conditions.is_space_low))
+    upload_worker_.thread.request_stop();
   if (has_changed) copy_worker_.thread.request_stop();
   if (has_changed || !target.end_lsn) {
     report_.reset();
     upload_error_.clear();
   }
   if (has_changed) lacks_older_checkpoint_ = false;
-  inputs_ = {target, unrepairable_log, is_space_low};
+  inputs_ = {target, conditions};
   if (!target.end_lsn) return;
   start_worker(upload_worker_, &CheckpointUploader::run_uploads);
   start_worker(copy_worker_, &CheckpointUploader::run_copies);
@@ -130,7 +130,8 @@ void CheckpointUploader::run_uploads(const std::stop_token& stop_token) {
     if (!planner)
       planner.emplace(target.location.store, archive::get_last_branch_id(*target.state), stop_token);
     const auto is_due = [&] { return can_improve || assessment.is_due(get_unix_time_ms(), interval_); };
-    const bool may_upload = target.may_start_upload && !inputs->is_space_low && get_time() >= upload_time &&
+    const bool may_upload = target.may_start_upload && !inputs->conditions.is_space_low &&
+                            get_time() >= upload_time &&
                             origin_.get_applied_state().position.lsn >= assessment.min_lsn &&
                             origin_.get_store_corruption().empty();
     // An upload follows only a current scan, because another node may have finished one.
@@ -178,10 +179,15 @@ Result<bool> CheckpointUploader::can_improve_newest(const Inputs& inputs,
   const Result<archive::CheckpointManifest> manifest =
       archive::read_manifest({inputs.target.location.store}, *assessment.newest);
   if (!manifest && archive::is_missing_or_damaged(manifest.error())) return true;
-  return manifest.map([&](const archive::CheckpointManifest& value) {
-    return archive::can_improve_checkpoint(value, origin_.log,
-                                           origin_.get_applied_state().log_payload_ranges);
-  });
+  SITELOG_RETURN_IF_ERROR(manifest);
+  const LsnRanges payload_ranges = origin_.get_applied_state().log_payload_ranges;
+  if (archive::can_improve_checkpoint(*manifest, origin_.log, payload_ranges)) return true;
+  if (assessment.earlier_checkpoints.back() == assessment.newest) return false;
+  const Result<archive::CheckpointManifest> first_manifest =
+      archive::read_manifest({inputs.target.location.store}, assessment.earlier_checkpoints.back());
+  if (!first_manifest && archive::is_missing_or_damaged(first_manifest.error())) return false;
+  SITELOG_RETURN_IF_ERROR(first_manifest);
+  return archive::has_omitted_payloads(*manifest, *first_manifest, payload_ranges);
 }
 
 Result<> CheckpointUploader::upload_checkpoint(const Inputs& inputs,
@@ -199,8 +205,9 @@ Result<> CheckpointUploader::upload_checkpoint(const Inputs& inputs,
                                  {.branch = archive::get_last_branch_id(state),
                                   .unix_time_ms = get_unix_time_ms(),
                                   .unarchived_ranges = archive::list_unarchived_ranges(state),
-                                  .unrepairable_log = inputs.unrepairable_log,
-                                  .previous = assessment.previous},
+                                  .unrepairable_log = inputs.conditions.unrepairable_log,
+                                  .earlier_checkpoints = assessment.earlier_checkpoints,
+                                  .may_omit_payloads = !inputs.conditions.can_copy_missing_log},
                                  {stop_token, [&] { set_progress_time(get_time()); }});
   set_progress_time(std::nullopt);
   return name.map([&](const archive::CheckpointName& uploaded) {

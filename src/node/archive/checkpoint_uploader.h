@@ -10,6 +10,13 @@
 
 namespace sitelog::node {
 
+// What limits a node's checkpoints.
+struct CheckpointConditions {
+  bool is_space_low = false;
+  bool can_copy_missing_log = false;
+  LsnRanges unrepairable_log;  // The next checkpoint carries these frames as they are.
+};
+
 // Uploads the checkpoints that CheckpointPlanner asks for, to one location. One thread uploads this node's
 // store, and another copies from the other locations, so that a location that hangs delays only the copies.
 //
@@ -21,8 +28,8 @@ class CheckpointUploader {
   CheckpointUploader(const replication::CopyDisk& disk, replication::CopyOrigin origin, Duration interval)
       : disk_(disk), origin_(std::move(origin)), interval_(interval) {}
 
-  // Neither blocks. The next checkpoint carries the frames of `unrepairable_log` as they are.
-  void update(const CheckpointTarget& target, bool is_space_low, const LsnRanges& unrepairable_log);
+  // Neither blocks.
+  void update(const CheckpointTarget& target, const CheckpointConditions& conditions);
   CheckpointProgress get_progress() const;
 
  private:
@@ -32,8 +39,7 @@ class CheckpointUploader {
   };
   struct Inputs {
     CheckpointTarget target;
-    LsnRanges unrepairable_log;
-    bool is_space_low = false;
+    CheckpointConditions conditions;
   };
 
   void start_worker(Worker& worker, void (CheckpointUploader::*run)(const std::stop_token&));

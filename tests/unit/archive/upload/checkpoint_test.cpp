@@ -59,7 +59,7 @@ class CheckpointTest : public testing::Test {
   }
 
   Result<CheckpointName> upload(ObjectStore& store, std::int64_t unix_time_ms = kTimeMs,
-                                const std::optional<CheckpointName>& previous = {},
+                                const std::vector<CheckpointName>& earlier_checkpoints = {},
                                 const LsnRanges& unrepairable_log = {}) {
     const replication::CopyOrigin origin{
         .directory = directory_.get_path(),
@@ -68,7 +68,7 @@ class CheckpointTest : public testing::Test {
         .report_store_corruption = [](const std::string& description) { ADD_FAILURE() << description; }};
     return upload_checkpoint(store, replication::get_posix_copy_disk(), origin,
                              {get_last_branch_id(state_), unix_time_ms, list_unarchived_ranges(state_),
-                              unrepairable_log, previous},
+                              unrepairable_log, earlier_checkpoints, may_omit_payloads_},
                              {.first_retry_delay = {}});
   }
 
@@ -88,6 +88,7 @@ class CheckpointTest : public testing::Test {
   std::vector<log::Frame> frames_;
   consensus::ClusterRecord record_;
   ArchiveState state_;
+  bool may_omit_payloads_ = false;
   std::shared_ptr<FaultyObjectStore> store_ = std::make_shared<FaultyObjectStore>();
 };
 
@@ -177,7 +178,7 @@ TEST_F(CheckpointTest, CheckpointCanBeImprovedOnceItsDamagedFrameIsRepaired) {
   const std::filesystem::path segment_path = replica_.log->find_segment(Lsn{}).value().path;
   replica_.file_system.flip_bit(segment_path, 10 * kKiB);
   const CheckpointName damaged_name = get_or_throw(upload(*store_, kTimeMs + 1, {}, {get_frame_range(0)}));
-  const CheckpointName name = get_or_throw(upload(*store_, kTimeMs + 2, intact_name, {get_frame_range(0)}));
+  const CheckpointName name = get_or_throw(upload(*store_, kTimeMs + 2, {intact_name}, {get_frame_range(0)}));
   EXPECT_FALSE(can_improve(damaged_name, *replica_.log));
   replica_.file_system.flip_bit(segment_path, 10 * kKiB);
   EXPECT_TRUE(can_improve(damaged_name, *replica_.log));
@@ -194,12 +195,18 @@ TEST_F(CheckpointTest, NodeThatLacksPayloadsTakesThemFromThePreviousCheckpoint) 
   get_or_throw(complete_log->flush());
   get_or_throw(replica_.log->trim(get_end_lsn()));
 
+  EXPECT_FALSE(upload(*store_, kTimeMs + 1)) << "a member may have the payloads";
+  may_omit_payloads_ = true;
   const CheckpointName incomplete_name = get_or_throw(upload(*store_, kTimeMs + 1));
   EXPECT_FALSE(can_improve(incomplete_name, *replica_.log));
   EXPECT_TRUE(can_improve(incomplete_name, *complete_log));
+  EXPECT_TRUE(has_omitted_payloads(get_or_throw(read_manifest({store_}, incomplete_name)),
+                                   get_or_throw(read_manifest({store_}, complete_name)),
+                                   storage_->get_applied_state().log_payload_ranges));
+  may_omit_payloads_ = false;
   // In another month, so that the chunks are copied.
-  const CheckpointName name =
-      get_or_throw(upload(*store_, kTimeMs + std::int64_t{40} * 86'400'000, complete_name));
+  const CheckpointName name = get_or_throw(
+      upload(*store_, kTimeMs + std::int64_t{40} * 86'400'000, {incomplete_name, complete_name}));
   EXPECT_FALSE(can_improve(name, *complete_log));
 }
 

@@ -161,6 +161,37 @@ TEST_P(ArchiveTest, OutageStopsTrimmingButNoCommit) {
   check_archives();
 }
 
+TEST_P(ArchiveTest, LagOfASmallWriteContinuesInANewEpoch) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  ASSERT_NO_FATAL_FAILURE(check_locations());
+  sites_.set_fault(kDr, Fault::kOutage);
+  get_cluster().start_load();
+  ASSERT_TRUE(wait_for_confirmation(5s));
+  get_cluster().stop_load();
+  run_for(20s);
+  kill_processes("main1");
+  ASSERT_TRUE(wait_for_new_epoch(10s));
+  ASSERT_TRUE(wait_until(10s, [&] { return !get_status().archives().empty(); }));
+  const auto& storage = get_node(get_record().primary()).get_storage();
+  const Lsn start_lsn = consensus::History(get_record()).get_last_start_lsn();
+  // Only a frame of the new epoch advances log time.
+  ASSERT_TRUE(wait_until(5s, [&] { return storage.get_commit_lsn() > start_lsn; }));
+  run_for(300ms);
+  const consensus::ArchiveStatus status = get_status();
+  ASSERT_LT(status.archives(kDr).lag_bytes(), 64 * kKiB);
+  EXPECT_GT(status.archives(kDr).lag_ms(), 15'000);
+  EXPECT_LT(status.archives(kMain).lag_ms(), 5000);
+}
+
+TEST_P(ArchiveTest, LocationWithoutLogIsAProblem) {
+  start_cluster();
+  auto& storage = get_node("main1").get_storage();
+  const archive::Coordinator coordinator(
+      std::nullopt, get_record(), {"main", "dr"}, storage.get_log(), storage.get_commit_lsn(),
+      [](const auto& /*key*/, const auto& /*value*/) {}, TimePoint{});
+  EXPECT_THAT(coordinator.make_status().problems(), Contains(HasSubstr("site dr holds no log yet")));
+}
+
 // Catches: count_object_without_read_back
 TEST_P(ArchiveTest, LostOrTruncatedWriteDoesNotCount) {
   ASSERT_NO_FATAL_FAILURE(start_archiving());

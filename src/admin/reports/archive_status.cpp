@@ -4,6 +4,8 @@
 
 #include "archive/state/archive_state.h"
 #include "base/text.h"
+#include "config/settings.h"
+#include "consensus/health/payload_copies.h"
 
 namespace sitelog::admin {
 namespace {
@@ -39,11 +41,36 @@ std::string describe_disks(const ArchiveStatus& status) {
                      format_rounded_byte_count(status.log_bytes_per_second()));
 }
 
-Json describe_status(const ArchiveStatus& status, const config::Config& config) {
+// Returns the tables in the file of the entry's uploader if they differ from those of `config`. The entry's
+// progress can then be that of another location than `config` names.
+std::string find_differing_tables(const ClusterState& state, const config::Config& config,
+                                  const consensus::ArchiveEntry& entry) {
+  const std::string tables = consensus::get_archive_tables(state.get_node(entry.uploader()).status());
+  const bool is_equal = config.archives.empty() ||
+                        tables == config::list_settings(config).at(std::string(consensus::kArchiveTablesKey));
+  return is_equal ? "" : tables;
+}
+
+std::vector<std::string> list_problems(const ClusterState& state, const config::Config& config,
+                                       const ArchiveStatus& status) {
+  std::vector<std::string> problems(status.problems().begin(), status.problems().end());
+  for (const consensus::ArchiveEntry& entry : status.state().archives()) {
+    const std::string tables = find_differing_tables(state, config, entry);
+    if (tables.empty()) continue;
+    problems.push_back(
+        fmt::format("the archive of site {} is written by {}, which has other tables than this file: {}",
+                    entry.site(), entry.uploader(), tables));
+  }
+  return problems;
+}
+
+Json describe_status(const ClusterState& cluster_state, const ArchiveStatus& status,
+                     const config::Config& config) {
+  const std::vector<std::string> problems = list_problems(cluster_state, config, status);
   const consensus::ArchiveState& state = status.state();
   Json json{
       {"state", state.is_stopped() ? "stopped" : "running"},
-      {"healthy", !state.is_stopped() && status.problems().empty()},
+      {"healthy", !state.is_stopped() && problems.empty()},
       {"only_site", make_optional_string(state.only_site())},
       {"branch", archive::format_branch_id(archive::get_last_branch_id(state))},
       {"start_lsn", archive::get_start_point(state).lsn()},
@@ -52,7 +79,7 @@ Json describe_status(const ArchiveStatus& status, const config::Config& config) 
       {"lag_bytes", status.lag_bytes()},
       {"seconds_until_full", status.has_seconds_until_full() ? Json(status.seconds_until_full()) : Json()},
       {"fullest_node", make_optional_string(status.fullest_node())},
-      {"problems", std::vector(status.problems().begin(), status.problems().end())},
+      {"problems", problems},
       {"archives", Json::array()},
       {"gaps", Json::array()},
       {"branches", Json::array()}};
@@ -61,9 +88,11 @@ Json describe_status(const ArchiveStatus& status, const config::Config& config) 
     const auto& health =
         found == status.archives().end() ? consensus::ArchiveHealth::default_instance() : *found;
     const auto table = std::ranges::find(config.archives, entry.site(), &config::ArchiveConfig::site);
+    const bool is_url_known =
+        table != config.archives.end() && find_differing_tables(cluster_state, config, entry).empty();
     json["archives"].push_back(
         {{"site", entry.site()},
-         {"url", table == config.archives.end() ? Json() : Json(table->url)},
+         {"url", is_url_known ? Json(table->url) : Json()},
          {"location_id", make_optional_string(entry.location_id())},
          {"uploader", make_optional_string(entry.uploader())},
          {"end_lsn", entry.end().lsn()},
@@ -84,9 +113,10 @@ Json describe_status(const ArchiveStatus& status, const config::Config& config) 
   return json;
 }
 
-void add_summary_rows(const ArchiveStatus& status, std::vector<TableRow>& rows) {
+void add_summary_rows(const ArchiveStatus& status, const Json& json, std::vector<TableRow>& rows) {
   rows.push_back({"Archive:", summarize_status(status)});
-  for (const std::string& problem : status.problems()) rows.push_back({"Archive problem:", problem});
+  for (const Json& problem : json.at("problems"))
+    rows.push_back({"Archive problem:", problem.get<std::string>()});
 }
 
 std::string format_archive_table(const Json& archives) {
@@ -121,10 +151,10 @@ Report report_archive_status(const ClusterState& state, const config::Config& co
             format_table({{"Archive:", reason}}),
             /*is_success=*/false};
   }
-  Report report{describe_status(*status, config)};
+  Report report{describe_status(state, *status, config)};
   report.is_success = report.json.at("healthy");
   std::vector<TableRow> rows;
-  add_summary_rows(*status, rows);
+  add_summary_rows(*status, report.json, rows);
   if (!status->state().is_stopped()) rows.push_back({"Disks:", describe_disks(*status)});
   for (const Json& branch : report.json.at("branches")) {
     const Json& fork_lsn = branch.at("fork_lsn");
@@ -148,7 +178,7 @@ void add_archive_summary(const ClusterState& state, const config::Config& config
     if (!config.archives.empty()) rows.push_back({"Archive:", explain_missing_status(state)});
     return;
   }
-  add_summary_rows(*status, rows);
+  add_summary_rows(*status, json.at("archive"), rows);
   if (!status->problems().empty()) rows.push_back({"Disks:", describe_disks(*status)});
 }
 

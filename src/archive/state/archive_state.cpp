@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mutation.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/record/record.h"
 #include "store/record.h"
 
@@ -96,12 +97,7 @@ ArchivePoint find_hold_point(const ArchiveState& state) {
 }
 
 LsnRanges list_object_ranges(const ArchiveState& state, Lsn end_lsn) {
-  const Lsn start_lsn{state.branches(0).base_lsn()};
-  if (start_lsn >= end_lsn) return {};
-  LsnRanges gaps;
-  for (const consensus::ArchiveGap& gap : state.gaps())
-    gaps.push_back({Lsn{gap.begin_lsn()}, Lsn{gap.end_lsn()}});
-  return subtract_ranges({{start_lsn, end_lsn}}, gaps);
+  return consensus::list_archived_ranges(state, end_lsn);
 }
 
 LsnRange find_next_object_range(const ArchiveState& state, Lsn lsn) {

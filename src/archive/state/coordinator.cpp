@@ -138,7 +138,7 @@ void Coordinator::handle_new_gap() {
 void Coordinator::handle_tick(Lsn commit_lsn, std::int64_t log_time_us, TimePoint now) {
   now_ = now;
   commit_lsn_ = commit_lsn;
-  log_time_us_ = log_time_us;
+  const bool has_new_log_time = std::exchange(log_time_us_, log_time_us) != log_time_us;
   std::erase_if(reports_, [&](const auto& entry) { return now - entry.second.time > kReportTimeout; });
   if (now >= next_sample_time_) {
     next_sample_time_ = now + kSampleInterval;
@@ -147,6 +147,11 @@ void Coordinator::handle_tick(Lsn commit_lsn, std::int64_t log_time_us, TimePoin
   }
   if (state_.is_stopped()) return;
 
+  // Log time stays that of the last epoch until this one has logged a frame, such as its first trim record.
+  if (has_new_log_time && now - start_time_ < kMaxHealthyLag) {
+    for (const ArchiveEntry& entry : state_.archives())
+      timeline_.record_earlier_writes(log_, entry.end(), log_time_us, now);
+  }
   gap_planner_.remove_outdated_failures(state_);
   if (gap_planner_.add_absent_gaps(state_)) {
     spdlog::warn("the archive has a gap, because no member has some of the log below LSN {}", commit_lsn);
@@ -246,7 +251,17 @@ Duration Coordinator::compute_lag(const ArchivePoint& end) const {
   return state_.is_stopped() ? Duration{} : timeline_.compute_lag(end, log_time_us_, now_);
 }
 
+bool Coordinator::is_location_reachable(const ArchiveEntry& entry) const {
+  return std::ranges::any_of(reports_, [&](const NodeReports::value_type& node) {
+    const consensus::LocationReport* location = node.second.find_location(entry.site());
+    return location != nullptr && location->access_error().empty() &&
+           location->location_id() == entry.location_id();
+  });
+}
+
 std::string Coordinator::find_error(const ArchiveEntry& entry) const {
+  // A stopped archive has no uploader, but still holds the trimmed payloads.
+  if (state_.is_stopped()) return is_location_reachable(entry) ? "" : "no node finds it";
   const auto node = reports_.find(entry.uploader());
   const auto* location = node == reports_.end() ? nullptr : node->second.find_location(entry.site());
   if (location == nullptr)
@@ -274,18 +289,19 @@ std::string Coordinator::describe_stall(const ArchiveEntry& entry) const {
 consensus::ArchiveStatus Coordinator::make_status() const {
   consensus::ArchiveStatus status;
   *status.mutable_state() = state_;
-  if (state_.is_stopped()) return status;
   for (const ArchiveEntry& entry : state_.archives()) {
     consensus::ArchiveHealth& health = *status.add_archives();
     health.set_site(entry.site());
+    health.set_error(find_error(entry));
+    if (state_.is_stopped()) continue;
     health.set_lag_ms(to_milliseconds(compute_lag(entry.end())));
     health.set_lag_bytes(commit_lsn_ - Lsn{entry.end().lsn()});
-    health.set_error(find_error(entry));
     if (const auto& checkpoints = supervisions_.at(entry.site()).checkpoints) {
       health.set_checkpoint_time_ms(checkpoints->time_ms());
       *health.mutable_checkpoints() = *checkpoints;
     }
   }
+  if (state_.is_stopped()) return status;
   const ArchivePoint hold_point = find_hold_point(state_);
   status.set_hold_lsn(hold_point.lsn());
   status.set_lag_ms(to_milliseconds(compute_lag(hold_point)));
@@ -315,6 +331,8 @@ void Coordinator::add_problems(consensus::ArchiveStatus& status) const {
                                             format_rounded_byte_count(health.lag_bytes())));
     } else if (lag > kMaxHealthyLag) {
       add_problem(entry.site(), fmt::format("lags by {}", format_rounded_duration(lag)));
+    } else if (entry.end().lsn() == get_start_point(state_).lsn()) {
+      add_problem(entry.site(), "holds no log yet");
     } else if (health.has_checkpoints() && !describe_checkpoints(health.checkpoints()).empty()) {
       add_problem(entry.site(), describe_checkpoints(health.checkpoints()));
     }

@@ -61,6 +61,7 @@ class Coordinator {
   void log_state();
   Duration compute_lag(const ArchivePoint& end) const;
   std::string find_error(const ArchiveEntry& entry) const;
+  bool is_location_reachable(const ArchiveEntry& entry) const;
   std::string describe_stall(const ArchiveEntry& entry) const;
   void add_problems(consensus::ArchiveStatus& status) const;
 

@@ -14,6 +14,28 @@ constexpr std::uint64_t kMaxIdleBytes = 64 * kKiB;
 WriteTimeline::WriteTimeline(Lsn start_lsn, TimePoint now)
     : writes_{{start_lsn, now}}, known_lsn_(start_lsn), inspected_lsn_(start_lsn), cut_time_(now) {}
 
+void WriteTimeline::record_earlier_writes(const log::Log& log, const ArchivePoint& end,
+                                          std::int64_t log_time_us, TimePoint now) {
+  const auto add_write = [&](Lsn lsn, std::int64_t time_us) {
+    const Write write{lsn + 1,
+                      now - std::chrono::microseconds(std::max<std::int64_t>(log_time_us - time_us, 0))};
+    writes_.insert(std::ranges::lower_bound(writes_, write.end_lsn, {}, &Write::end_lsn), write);
+  };
+  if (known_lsn_ - Lsn{end.lsn()} > kMaxIdleBytes) return;  // compute_lag needs no frames then.
+  for (Lsn lsn{end.lsn()}; lsn < known_lsn_;) {
+    const std::vector<log::Frame> frames = log.read_cached_frames(lsn, 1);
+    if (frames.empty()) {
+      // It may be a write that followed the last object at once.
+      if (end.time_us() != 0) add_write(lsn, end.time_us());
+      return;
+    }
+    const Result<FrameContent> content = inspect_frame(frames.front());
+    if (!content || content->client_write_count != 0)
+      add_write(lsn, frames.front().get_header().unix_time_us);
+    lsn = frames.front().get_end_lsn();
+  }
+}
+
 void WriteTimeline::record_commits(const log::Log& log, Lsn commit_lsn, TimePoint now) {
   while (inspected_lsn_ < commit_lsn) {
     const std::vector<log::Frame> frames = log.read_cached_frames(inspected_lsn_, 1);

@@ -17,6 +17,10 @@ class WriteTimeline {
   // `start_lsn` is a frame boundary. The log below it counts as one write at `now`.
   WriteTimeline(Lsn start_lsn, TimePoint now);
 
+  // Dates the writes between `end` and the start LSN by their log times, so that a new primary continues
+  // their lag. Call it before forget_writes. `log_time_us` is that of the newest frame.
+  void record_earlier_writes(const log::Log& log, const ArchivePoint& end, std::int64_t log_time_us,
+                             TimePoint now);
   // Inspects only cached frames, and few of them.
   void record_commits(const log::Log& log, Lsn commit_lsn, TimePoint now);
   // Makes a cut due now, unless one has followed `lsn` already.

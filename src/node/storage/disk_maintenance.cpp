@@ -82,7 +82,7 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     log_rate.update(static_cast<double>(log.get_flushed_lsn().get_offset()), get_time());
     reclaimer_.set_log_rate(log_rate.get_bytes_per_second());
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_state_full ||
-                                           is_flush_failing_);
+                                           is_flush_failing_ || directory_.is_store_unwritable());
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;
     spare_bytes_ = free_bytes - std::min(free_bytes, 2 * config_.min_free_bytes);
     const bool is_space_low = measured_bytes && free_bytes < kLowSpaceFactor * config_.min_free_bytes;

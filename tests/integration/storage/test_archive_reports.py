@@ -27,6 +27,12 @@ def test_reports_notice_the_loss_of_trimmed_log(make_cluster):
     (cluster.directory / "unmounted").rename(location)
     wait_until_safe()
 
+    cluster.run_admin_command("archive", "stop")
+    location.rename(cluster.directory / "unmounted")
+    wait_for_risk("only site main holds")
+    (cluster.directory / "unmounted").rename(location)
+    wait_until_safe()
+
     delete_first_payload("main")
     cluster.run_admin_command("verify")
     delete_first_payload("dr")

@@ -165,6 +165,8 @@ def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, nam
             assert name == "main1" and cluster.wait_for_new_epoch(1)["primary"] != name
             assert_payloads(cluster.open_connection(name), positions)
         assert "reopen the store" not in cluster.read_log(name)
+        wait_until(lambda: "full" in (cluster.get_node_status(name)["disk_fault"] or ""),
+                   f"status shows the fault of {name}")
 
     cluster.disks.clear_all_faults()
     if fault == "fail_sync":

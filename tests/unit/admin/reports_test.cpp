@@ -291,6 +291,16 @@ TEST_F(ArchiveReportTest, OnlyNodeWithTheLogOfALostArchiveCannotStop) {
   EXPECT_TRUE(report_can_stop(make_state(), {"main3"})->is_success);
 }
 
+TEST_F(ArchiveReportTest, UrlThatTheUploaderDoesNotUseIsAProblem) {
+  EXPECT_EQ(get_status().at("archive").at("healthy"), true);
+  config.archives[1].url = "file:///new";
+  const Json archive = get_status().at("archive");
+  EXPECT_EQ(archive.at("healthy"), false);
+  EXPECT_TRUE(archive.at("archives").at(1).at("url").is_null());
+  EXPECT_THAT(archive.at("problems").dump(),
+              HasSubstr("dr2, which has other tables than this file: [dr file:///dr"));
+}
+
 TEST_F(ArchiveReportTest, DifferingTablesAreReportedUnlessTheReleaseOmitsThem) {
   EXPECT_THAT(get_status().at("setting_differences"), testing::IsEmpty());
   set_archive_tables({}, nodes[2].status);

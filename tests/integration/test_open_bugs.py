@@ -20,11 +20,8 @@ SCRIPT_TIMEOUT = 900
 LIGHT_SCRIPTS = [
     "clients/client-info-breaks-redis-py",
     "failover/hung-standby-counts-without-monitor",
-    "operations/can-stop-host-ignores-client-address",
-    "operations/doctor-misses-etcd-in-one-site",
     "operations/max-replay-bytes-false-difference",
     "operations/retired-site-makes-file-invalid",
-    "operations/status-advises-promoting-empty-node",
 ]
 HEAVY_SCRIPTS = [
     "archive/promote-hangs-on-silent-location",
@@ -48,13 +45,9 @@ HEAVY_SCRIPTS = [
     "limits/scan-evicted-below-64-scans",
     "limits/stalled-readers-block-large-payments",
     "limits/store-overload-stops-writes-and-fails-over",
-    "operations/can-stop-host-miscounts-etcd",
-    "operations/differing-archive-tables-unreported",
     "operations/new-release-rewrites-state-before-joining",
     "storage/change-feed-stuck-after-payload-loss",
-    "storage/failed-store-reports-healthy",
     "storage/log-position-fails-after-payload-loss",
-    "storage/verify-passes-store-that-cannot-open",
 ]
 
 

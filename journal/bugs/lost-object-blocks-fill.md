@@ -17,4 +17,4 @@ The simulator's seeds 1000027011833, 1000027012492, 1000027014360, 1000027015221
 
 **Test.** `ArchiveTest.OperatorSkipsAnOldObjectThatIsLostEverywhere`, `ArchiveTest.SkipAfterARollbackOfBothLocationsArchivesTheLogThatMembersStillHave` and `test_operator_can_skip_an_object_that_is_lost_everywhere`.
 
-**Cost.** Such a gap needs feature level 2, for `ArchiveGap.end_chain`. A node keeps for ever whatever it still has of such a gap.
+**Cost.** Such a gap needs feature level 2, for `ArchiveGap.end_chain`. A node keeps for ever whatever it still has of such a gap, and each checkpoint carries that.

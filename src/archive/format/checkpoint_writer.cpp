@@ -197,10 +197,11 @@ Result<LsnRanges> reuse_segments(CheckpointWriter& writer, const CheckpointName&
   return reused_log;
 }
 
-// Adds the segments with `payloads`, which no log object has. Damaged frames are exported to `directory`.
+// Adds the segments with the payloads that no log object has. Damaged frames are exported to `directory`.
 Result<> add_segments(CheckpointWriter& writer, const replication::CopyDisk& disk, const log::Log& log,
-                      const CheckpointUpload& upload, const LsnRanges& payloads, const path& directory,
+                      const CheckpointUpload& upload, const store::StorageState& state, const path& directory,
                       CheckpointManifest& manifest) {
+  const LsnRanges payloads = list_unarchived_payloads(state, upload.unarchived_ranges);
   LsnRanges segments =
       intersect_ranges(replication::list_segments(log, Lsn{manifest.lsn()}), upload.unarchived_ranges);
   std::erase_if(segments, [&](LsnRange segment) { return !overlaps_range(payloads, segment); });
@@ -213,6 +214,7 @@ Result<> add_segments(CheckpointWriter& writer, const replication::CopyDisk& dis
     segments = subtract_ranges(segments, *reused_log);
     absent_log = subtract_ranges(absent_log, *reused_log);
   }
+  absent_log = intersect_ranges(absent_log, state.log_payload_ranges);
   // Otherwise: a node that is still copying its log uploads the newest checkpoint, and a restore from it
   // loses payloads that other members and checkpoints have.
   if (!absent_log.empty() && !upload.may_omit_payloads)
@@ -254,9 +256,7 @@ Result<CheckpointName> upload_files(ObjectStore& store, const replication::CopyD
                    {{Lsn{name.lsn - Lsn{1}}, name.lsn}}));
 
   CheckpointWriter writer(store, name, control);
-  SITELOG_RETURN_IF_ERROR(add_segments(writer, disk, origin.log, upload,
-                                       intersect_ranges(state->log_payload_ranges, upload.unarchived_ranges),
-                                       directory, manifest));
+  SITELOG_RETURN_IF_ERROR(add_segments(writer, disk, origin.log, upload, *state, directory, manifest));
   const auto file_names = disk.file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(file_names);
   for (const std::string& file_name : *file_names) {
@@ -297,13 +297,16 @@ Result<> copy_checkpoint(const Locations& sources, const CheckpointName& name, O
   return writer.write_manifest(*manifest);
 }
 
+LsnRanges list_unarchived_payloads(const store::StorageState& state, const LsnRanges& unarchived_ranges) {
+  const LsnRanges archived_log =
+      intersect_ranges(state.archive.ranges, {{state.payload_expiry_lsn, Lsn::max()}});
+  return intersect_ranges(unite_ranges(state.log_payload_ranges, archived_log), unarchived_ranges);
+}
+
 bool can_improve_checkpoint(const CheckpointManifest& manifest, const log::Log& log,
                             const LsnRanges& payload_ranges) {
-  const Result<LsnRanges> unarchived_ranges = replication::parse_ranges(manifest.unarchived_ranges());
-  if (!unarchived_ranges || unarchived_ranges->empty()) return false;
   const LsnRanges stored_log = merge_ranges(replication::list_segments(log, Lsn{manifest.lsn()}));
-  const LsnRanges payloads =
-      intersect_ranges(intersect_ranges(payload_ranges, *unarchived_ranges), stored_log);
+  const LsnRanges payloads = intersect_ranges(payload_ranges, stored_log);
   for (const CarriedSegment& segment : list_carried_segments(manifest)) {
     if (segment.damage_record != nullptr && overlaps_range(payloads, segment.range) &&
         contains_range(stored_log, segment.range) &&

@@ -39,8 +39,12 @@ Result<CheckpointName> upload_checkpoint(ObjectStore& store, const replication::
 Result<> copy_checkpoint(const Locations& sources, const CheckpointName& name, ObjectStore& store,
                          const UploadControl& control = {});
 
+// Returns the log that a checkpoint of `state` should carry: that of its payloads which no object holds. That
+// includes the log of lost objects, of which a node can still have a part.
+LsnRanges list_unarchived_payloads(const store::StorageState& state, const LsnRanges& unarchived_ranges);
+
 // Returns whether `log` has an intact frame that `manifest` should carry, but lacks or has damaged.
-// `payload_ranges` are those of the node's store.
+// `payload_ranges` are those of list_unarchived_payloads, also for the next function.
 bool can_improve_checkpoint(const CheckpointManifest& manifest, const log::Log& log,
                             const LsnRanges& payload_ranges);
 

@@ -180,7 +180,8 @@ Result<bool> CheckpointUploader::can_improve_newest(const Inputs& inputs,
       archive::read_manifest({inputs.target.location.store}, *assessment.newest);
   if (!manifest && archive::is_missing_or_damaged(manifest.error())) return true;
   SITELOG_RETURN_IF_ERROR(manifest);
-  const LsnRanges payload_ranges = origin_.get_applied_state().log_payload_ranges;
+  const LsnRanges payload_ranges = archive::list_unarchived_payloads(
+      origin_.get_applied_state(), archive::list_unarchived_ranges(*inputs.target.state));
   if (archive::can_improve_checkpoint(*manifest, origin_.log, payload_ranges)) return true;
   if (assessment.earlier_checkpoints.back() == assessment.newest) return false;
   const Result<archive::CheckpointManifest> first_manifest =

@@ -77,8 +77,9 @@ class CheckpointTest : public testing::Test {
                             .assess_checkpoints(state_, get_end_lsn(), kTimeMs));
   }
   bool can_improve(const CheckpointName& name, const log::Log& log) {
-    return can_improve_checkpoint(get_or_throw(read_manifest({store_}, name)), log,
-                                  storage_->get_applied_state().log_payload_ranges);
+    return can_improve_checkpoint(
+        get_or_throw(read_manifest({store_}, name)), log,
+        list_unarchived_payloads(storage_->get_applied_state(), list_unarchived_ranges(state_)));
   }
 
   std::mt19937 random_{1};
@@ -183,6 +184,25 @@ TEST_F(CheckpointTest, CheckpointCanBeImprovedOnceItsDamagedFrameIsRepaired) {
   replica_.file_system.flip_bit(segment_path, 10 * kKiB);
   EXPECT_TRUE(can_improve(damaged_name, *replica_.log));
   EXPECT_FALSE(can_improve(name, *replica_.log)) << "it has the intact frame of the previous checkpoint";
+}
+
+TEST_F(CheckpointTest, CheckpointCarriesWhatTheNodeStillHasOfALostObject) {
+  state_.set_archived_lsn(get_end_lsn().get_offset());
+  std::string coverage;
+  store::append_archive_coverage(coverage, make_coverage(state_));
+  replica_.transaction->put(store::kArchiveCoverageKey, coverage);
+  get_or_throw(replica_.commit_transaction());
+  replica_.commit_and_apply_all();
+  ASSERT_THAT(storage_->get_applied_state().log_payload_ranges, testing::IsEmpty());
+  const CheckpointName old_name = get_or_throw(upload(*store_));
+
+  ArchivePoint next_start;
+  next_start.set_lsn(get_end_lsn().get_offset());
+  skip_lost_objects(state_, Lsn{}, next_start);
+  get_or_throw(replica_.log->trim(get_frame_range(2).begin));
+  ASSERT_GT(replica_.log->get_start_lsn(), Lsn{});
+  EXPECT_TRUE(can_improve(old_name, *replica_.log));
+  EXPECT_FALSE(can_improve(get_or_throw(upload(*store_, kTimeMs + 1)), *replica_.log));
 }
 
 TEST_F(CheckpointTest, NodeThatLacksPayloadsTakesThemFromThePreviousCheckpoint) {

@@ -174,11 +174,12 @@ void LogOracle::observe_process_end(const std::string& node) {
   if (node == record_.primary()) is_primary_running_ = false;
 }
 
-Lsn LogOracle::find_replayed_ack_lsn(const std::string& node) const {
+Lsn LogOracle::find_replayed_ack_lsn(const std::string& node, Lsn rule::AckedLsns::*level) const {
   Lsn lsn;
   for (const auto& [epoch, views] : epochs_) {
     if (!is_forfeited(epoch))
-      lsn = std::max(lsn, std::min(views.get_replayed_ack_lsn(node), history_.get_cut_lsn(epoch)));
+      lsn =
+          std::max(lsn, std::min(views.get_replayed_standby_acks(node).*level, history_.get_cut_lsn(epoch)));
   }
   return lsn;
 }

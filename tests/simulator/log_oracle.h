@@ -58,8 +58,9 @@ class LogOracle {
   bool is_rolled_back(std::uint64_t directory_id) const { return identities_.is_rolled_back(directory_id); }
   // The end of the log that some node has shown or confirmed to clients.
   Lsn get_final_lsn() const { return final_lsn_; }
-  // The end of the current history's log that any process of `node` has acknowledged at `replayed`.
-  Lsn find_replayed_ack_lsn(const std::string& node) const;
+  // The end of the current history's log that any process of `node` has acknowledged at `level`, in the
+  // epochs in which it was at `replayed`.
+  Lsn find_replayed_ack_lsn(const std::string& node, Lsn rule::AckedLsns::*level) const;
   // Whether an operator gave up the promises for this position, by forcing a promotion after its epoch.
   bool is_forfeited(Epoch epoch) const { return epoch < last_forced_epoch_; }
 

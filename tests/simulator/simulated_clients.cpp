@@ -109,10 +109,21 @@ SimulatedClients::Call& SimulatedClients::add_read(Request::Kind kind, std::vect
   call.request.read->barrier_ticket = published_state_.get_next_ticket();
   const Position answered_position = world_.ledger_oracle.get_answered_position();
   if (!world_.log_oracle.is_forfeited(answered_position.epoch)) {
-    call.replayed_lsn =
-        std::min(answered_position.lsn, world_.log_oracle.find_replayed_ack_lsn(process_.get_name()));
+    const auto find_acked_lsn = [&](Lsn rule::AckedLsns::*level) {
+      return std::min(answered_position.lsn,
+                      world_.log_oracle.find_replayed_ack_lsn(process_.get_name(), level));
+    };
+    call.replayed_lsn = find_acked_lsn(&rule::AckedLsns::replayed_lsn);
+    if (state_.serving->ack_level == AckLevel::kReplayed)
+      call.flushed_lsn = find_acked_lsn(&rule::AckedLsns::flushed_lsn);
   }
   return call;
+}
+
+// A standby that has left the level `replayed` no longer answers for log that it has only flushed.
+Lsn SimulatedClients::get_promised_lsn(const Call& call) const {
+  return state_.serving->ack_level == AckLevel::kReplayed ? std::max(call.replayed_lsn, call.flushed_lsn)
+                                                          : call.replayed_lsn;
 }
 
 // Each reply reports the position of the whole state that it shows.
@@ -179,7 +190,7 @@ void SimulatedClients::submit_read() {
   read.allows_standby = !state_.serving->is_primary && random.draw_percent(50);
   if (random.draw_percent(state_.serving->is_primary ? 15 : 50)) read.after_position = answered_position;
   if (!read.allows_standby || read.after_position) call.required_position = answered_position;
-  if (read.allows_standby && call.replayed_lsn != Lsn{}) submit_scan_and_log_read();
+  if (read.allows_standby && get_promised_lsn(call) != Lsn{}) submit_scan_and_log_read();
 }
 
 void SimulatedClients::advance_read(Request& request, TimePoint deadline) {
@@ -238,9 +249,9 @@ void SimulatedClients::check_reply(const Call& call) {
   } else if (request.kind == Request::Kind::kRead) {
     check_account_read(call, is_excused);
   } else if (request.read) {
-    CHECK_INVARIANT(is_excused || request.position.lsn >= call.replayed_lsn,
+    CHECK_INVARIANT(is_excused || request.position.lsn >= get_promised_lsn(call),
                     "{} saw {}, but this node acknowledged the confirmed LSN {} at replayed",
-                    call.arguments.front(), format_position(request.position), call.replayed_lsn);
+                    call.arguments.front(), format_position(request.position), get_promised_lsn(call));
   }
 }
 
@@ -263,10 +274,10 @@ void SimulatedClients::check_account_read(const Call& call, bool is_excused) {
   const auto balance = account != nullptr ? std::optional(account->balance) : std::nullopt;
   world_.ledger_oracle.observe_balance(state_.serving->history, position, call.account_index, balance);
   // An older state is a correct answer only if the acknowledged log leaves this balance unchanged.
-  if (!is_excused && position.lsn < call.replayed_lsn) {
+  if (!is_excused && position.lsn < get_promised_lsn(call)) {
     const consensus::History& history = world_.log_oracle.get_history();
-    world_.ledger_oracle.observe_balance(history, history.get_position(call.replayed_lsn), call.account_index,
-                                         balance);
+    world_.ledger_oracle.observe_balance(history, history.get_position(get_promised_lsn(call)),
+                                         call.account_index, balance);
   }
   ++world_.statistics.read_count;
 }

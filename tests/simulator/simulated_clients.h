@@ -65,6 +65,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
     std::size_t account_index = 0;
     Position required_position;  // A successful reply must be at least this fresh.
     Lsn replayed_lsn;  // Confirmed, and acknowledged by this node at `replayed`, before the read arrived.
+    Lsn flushed_lsn;   // The same for flushed log, if the node was at `replayed`.
     TimePoint deadline;
     bool is_execution_reported = false;
   };
@@ -85,6 +86,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   TimePoint get_time() const { return world_.scheduler.get_time(); }
   Call& add_call(execution::Request::Kind kind, std::vector<std::string> arguments);
   Call& add_read(execution::Request::Kind kind, std::vector<std::string> arguments);
+  Lsn get_promised_lsn(const Call& call) const;
   void submit_scan_and_log_read();
   void expire_payloads();
   void check_reply(const Call& call);

@@ -108,14 +108,17 @@ bool ViewOracle::can_commit_beyond(Lsn lsn) const {
          });
 }
 
-Lsn ViewOracle::get_replayed_ack_lsn(const std::string& node) const {
+rule::AckedLsns ViewOracle::get_replayed_standby_acks(const std::string& node) const {
   const auto index = membership_.find_index(node);
   if (!index || (membership_[*index].ack_level != AckLevel::kReplayed &&
                  !membership_.get_rule().has_clause_at(AckLevel::kReplayed)))
     return {};
-  Lsn lsn;
-  for (const auto& [token, facts] : tokens_[*index]) lsn = std::max(lsn, facts.acked_lsns.flushed_lsn);
-  return lsn;
+  rule::AckedLsns lsns;
+  for (const auto& [token, facts] : tokens_[*index]) {
+    lsns.flushed_lsn = std::max(lsns.flushed_lsn, facts.acked_lsns.flushed_lsn);
+    lsns.replayed_lsn = std::max(lsns.replayed_lsn, facts.acked_lsns.replayed_lsn);
+  }
+  return lsns;
 }
 
 }  // namespace sitelog::simulator

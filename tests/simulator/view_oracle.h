@@ -36,8 +36,8 @@ class ViewOracle {
   Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
   // Whether the acknowledgements that were sent would let the primary commit beyond `lsn`.
   bool can_commit_beyond(Lsn lsn) const;
-  // The highest LSN that any process of `node` has acknowledged at `replayed`.
-  Lsn get_replayed_ack_lsn(const std::string& node) const;
+  // If `node` is at `replayed` in this epoch, the highest LSNs that any process of it has acknowledged.
+  rule::AckedLsns get_replayed_standby_acks(const std::string& node) const;
 
  private:
   struct TokenFacts {

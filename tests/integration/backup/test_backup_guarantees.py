@@ -240,24 +240,23 @@ def test_backup_replaces_the_log_of_a_history_with_the_same_epochs(make_cluster)
     etcd_paths = [cluster.directory / f"etcd{number}" for number in (1, 2, 3)]
     for path in etcd_paths:
         shutil.copytree(path, path.with_suffix(".old"))
+    cluster.kill_processes("dr1", "dr2")  # They must never receive a record that the copy of etcd lacks.
     cluster.start_processes("etcd", "monitors")
-    cluster.wait_until_healthy()
-    cluster.pause_processes("dr1", "dr2")
     wait_for_site_loss_rule()
     # Each history then writes in its epoch 3.
     wait_until(lambda: cluster.run_admin_command("switchover", "--to", "main2", check=False).returncode == 0,
                "main2 is the primary", interval=0.5)
     write_transfers(cluster.open_connection(wait_for_site_loss_rule()["primary"]), "old", mebibytes=1)
-    create_backup(cluster)
+    old_position = create_backup(cluster)["position"]
 
     cluster.kill_processes("monitors", "etcd")
     cluster.wipe_processes(*MAIN_NODES)
     for path in etcd_paths:
         shutil.rmtree(path)
         path.with_suffix(".old").rename(path)
-    cluster.start_processes("etcd", "monitors")
-    cluster.resume_processes("dr1", "dr2")
+    cluster.start_processes("etcd", "monitors", "dr1", "dr2")
     write_transfers(cluster.open_connection(wait_for_site_loss_rule()["primary"]), "newer", mebibytes=2)
     position = create_backup(cluster)["position"]
+    assert position.split("-")[0] == old_position.split("-")[0]
     assert restore_backup(cluster, "--position", position)["position"] == position
     assert create_backup(cluster)["transferred_bytes"] < 2 * MIB

@@ -31,3 +31,4 @@ The operator can consent to less: with a rule that one site can meet, with `arch
 
 `status` does not notice that an old object was deleted from a location that otherwise works. `verify` and `archive verify` do.
 A location whose uploads fail counts as no copy, although it may still be readable.
+All trimmed log counts as payloads, because no heartbeat says which have expired or are also in blob files. So a location's outage can show `AT RISK` for log that no read needs.

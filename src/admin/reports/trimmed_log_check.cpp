@@ -1,6 +1,8 @@
 #include "admin/reports/trimmed_log_check.h"
 
-#include <future>
+#include <condition_variable>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "admin/reports/log_copies.h"
@@ -17,11 +19,20 @@ namespace {
 constexpr Duration kArchiveStatusTimeout = 5s;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kCancellationTimeout = 3s;
 
 struct SearchResult {
   std::uint64_t trimmed_bytes = 0;
   LsnRanges missing_log;
   std::vector<std::string> errors;  // With one, `missing_log` may exist after all.
+};
+
+// Shared with the threads that scan the locations.
+struct Search {
+  std::mutex mutex;
+  std::condition_variable scan_finished;
+  SearchResult result;
+  std::set<std::string> pending_sites;
 };
 
 Result<ClusterState> wait_for_archive_status(const ClusterClient& client) {
@@ -44,30 +55,48 @@ LsnRanges list_log_on_no_node(const ClusterState& state, const consensus::Archiv
   return ranges;
 }
 
-// Asks each location only for what the earlier ones lack.
-void search_locations(const config::Config& config, const archive::ArchiveState& state,
-                      const std::stop_token& stop_token, SearchResult& result) {
+// Nothing interrupts a request to a hung file system. So each location has a detached thread, and the search
+// ends as soon as the others have supplied `missing_log`.
+Result<SearchResult> search_locations(const config::Config& config, const archive::ArchiveState& state,
+                                      const LsnRanges& missing_log, Duration timeout) {
+  if (config.archives.empty()) return make_error("this file has no [[archive]] table");
   const auto locations = node::open_site_locations(config, /*own_site=*/"", kRequestTimeout);
-  if (!locations) return result.errors.push_back(locations.error().message);
-  if (locations->empty()) return result.errors.push_back("this file has no [[archive]] table");
+  SITELOG_RETURN_IF_ERROR(locations);
   std::vector<archive::Branch> lineage;
   for (int index = state.branches_size() - 1; index >= 0; --index)
     lineage.push_back(archive::make_branch(state, index));
+  std::stop_source stop_source;
   const archive::ScanOptions options{
-      .stop_token = stop_token,
+      .stop_token = stop_source.get_token(),
       .gaps = subtract_ranges({{Lsn{}, Lsn::max()}}, archive::list_object_ranges(state))};
+  const LsnRange range{missing_log.front().begin, missing_log.back().end};
+
+  const auto search = std::make_shared<Search>();
+  search->result = {count_bytes(missing_log), missing_log};
+  std::unique_lock lock(search->mutex);
   for (const archive::SiteLocation& location : *locations) {
-    if (result.missing_log.empty()) return;
-    const Result<LsnRanges> stored_log =
-        archive::StoredLogScanner({location.store}, options)
-            .list_stored_log(lineage, {result.missing_log.front().begin, result.missing_log.back().end});
-    if (stored_log) {
-      result.missing_log = subtract_ranges(result.missing_log, *stored_log);
-    } else {
-      result.errors.push_back(stop_token.stop_requested() ? "--timeout has passed"
-                                                          : stored_log.error().message);
-    }
+    search->pending_sites.insert(location.site);
+    std::thread([search, location, options, lineage, range] {
+      const Result<LsnRanges> stored_log =
+          archive::StoredLogScanner({location.store}, options).list_stored_log(lineage, range);
+      const std::lock_guard thread_lock(search->mutex);
+      if (stored_log) {
+        search->result.missing_log = subtract_ranges(search->result.missing_log, *stored_log);
+      } else {
+        search->result.errors.push_back(stored_log.error().message);
+      }
+      search->pending_sites.erase(location.site);
+      search->scan_finished.notify_one();
+    }).detach();
   }
+  search->scan_finished.wait_for(
+      lock, timeout, [&] { return search->pending_sites.empty() || search->result.missing_log.empty(); });
+  SearchResult result = search->result;
+  for (const std::string& site : search->pending_sites)
+    result.errors.push_back(fmt::format("the scan of site {} did not finish within --timeout", site));
+  stop_source.request_stop();
+  search->scan_finished.wait_for(lock, kCancellationTimeout, [&] { return search->pending_sites.empty(); });
+  return result;
 }
 
 Result<SearchResult> search_trimmed_log(const ClusterClient& client,
@@ -80,18 +109,11 @@ Result<SearchResult> search_trimmed_log(const ClusterClient& client,
   const Result<ClusterState> state = wait_for_archive_status(client);
   SITELOG_RETURN_IF_ERROR(state);
   const consensus::ArchiveEvidence evidence = find_archive_evidence(*state);
-  SearchResult result{.missing_log =
-                          intersect_ranges(list_log_on_no_node(*state, evidence), {{start_lsn, Lsn::max()}})};
-  if (result.missing_log.empty()) return result;
+  const LsnRanges missing_log =
+      intersect_ranges(list_log_on_no_node(*state, evidence), {{start_lsn, Lsn::max()}});
+  if (missing_log.empty()) return SearchResult{};
   if (evidence.is_unknown()) return make_error("no primary reports what is archived");
-  result.trimmed_bytes = count_bytes(result.missing_log);
-  std::stop_source stop_source;
-  std::future<void> search = std::async(std::launch::async, [&] {
-    search_locations(client.get_config(), evidence.status->state(), stop_source.get_token(), result);
-  });
-  if (search.wait_for(timeout) == std::future_status::timeout) stop_source.request_stop();
-  search.get();
-  return result;
+  return search_locations(client.get_config(), evidence.status->state(), missing_log, timeout);
 }
 
 // Empty if the archive has all of the log.

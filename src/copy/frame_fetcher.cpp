@@ -38,7 +38,15 @@ void FrameFetcher::start_combination() {
   if (combination_ || is_mutated("never_combine_frames")) return;
   std::string bytes;
   for (const SharedBytes& part : received_parts_) bytes += part.get_view();
-  if (!log::parse_frame_extent(bytes) || !combined_checksums_.insert(compute_checksum(bytes)).second) return;
+  const Result<log::FrameExtent> extent = log::parse_frame_extent(bytes);
+  if (!extent) return;
+  // Otherwise: a source refuses the bytes beyond its log, is not asked again for a second, and meanwhile a
+  // late part of this frame makes it count as working. The node then often fails to report that its repair is
+  // blocked.
+  const std::uint64_t end_offset = (get_lsn() + extent->byte_count).get_offset();
+  receiver_.set_limits(end_offset, end_offset);
+  bytes.resize(std::min(bytes.size(), extent->byte_count));
+  if (!combined_checksums_.insert(compute_checksum(bytes)).second) return;
   combination_ = std::make_shared<Combination>();
   host_.run_job([&log = log_, lsn = get_lsn(),
                  bytes = std::move(bytes)] { return combine_frame_copies(log, lsn, bytes); },
@@ -80,8 +88,12 @@ std::vector<log::Frame> FrameFetcher::take_frames(Lsn target_lsn) {
     }
   }
   if (!frames.empty()) combined_checksums_.clear();
-  if (get_lsn() < target_lsn) {
-    const std::uint64_t end_offset = std::max(target_lsn, assembler_.get_required_lsn()).get_offset();
+  // After a damaged copy, only that frame is requested. Another source can have a longer one there.
+  const Lsn required_lsn = assembler_.get_required_lsn();
+  const bool is_retrying = !combined_checksums_.empty();
+  if (get_lsn() < target_lsn && (!is_retrying || required_lsn - get_lsn() > log::kFramePrefixBytes)) {
+    const std::uint64_t end_offset =
+        (is_retrying ? required_lsn : std::max(target_lsn, required_lsn)).get_offset();
     receiver_.set_limits(end_offset, end_offset);
   }
   return frames;

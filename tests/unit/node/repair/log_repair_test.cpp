@@ -145,6 +145,21 @@ TEST_F(LogRepairTest, CopiesThatAreDamagedInOneSectorRepairNothing) {
   EXPECT_EQ(continue_repair().begin()->second.missing_lsn, Lsn{40'000});
 }
 
+TEST_F(LogRepairTest, OnlyTheDamagedFrameIsRequestedAgain) {
+  peer_damage_offset_ = 40'101;
+  flip_bit(40'100);
+  replication::FrameFetcher fetcher(host_, engine_, *log_, context_, Lsn{40'000},
+                                    replication::Priority::kCommit, [] {});
+  for (int count = 0; count < 6; ++count) {
+    if (count == 3) subscribed_bytes_ = 0;
+    host_.time += 2s;
+    engine_.handle_tick();
+    host_.run_steps();
+    EXPECT_THAT(fetcher.take_frames(Lsn{kLogBytes}), IsEmpty());
+  }
+  EXPECT_EQ(subscribed_bytes_, 3 * kFrameBytes);
+}
+
 TEST_F(LogRepairTest, LostSegmentBeforeATrimmedGapIsRepairedUpToTheGap) {
   const std::vector<log::SegmentInfo> segments = log_->list_segments();
   const Lsn gap_lsn = segments.at(2).start_lsn;

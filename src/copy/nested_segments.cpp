@@ -33,22 +33,43 @@ bool has_same_bytes(const log::SegmentFile& outer, const log::SegmentFile& inner
   return true;
 }
 
-bool has_intact_frames(const log::SegmentFile& segment, Lsn from_lsn) {
-  const auto scan = log::scan_segment(segment, from_lsn, kBatchBytes, [](const log::Frame&) { return true; });
-  return scan && scan->end_lsn == segment.end_lsn;
+std::optional<log::Frame> read_frame(const log::SegmentFile& segment, Lsn lsn) {
+  const Result<log::FrameBatch> batch = log::read_segment_frames(segment, lsn, /*max_bytes=*/0);
+  return batch && !batch->frames.empty() ? std::optional(batch->frames.front()) : std::nullopt;
 }
 
-// Writes the intact frames at the start of `inner` to `outer`.
-Result<> copy_intact_frames(const log::SegmentFile& inner, const log::SegmentFile& outer) {
+// Whether the bytes of `segment` at `frame` are a damaged copy of it, or only zeros. A header identifies its
+// frame.
+bool is_damaged_copy(const log::SegmentFile& segment, const log::Frame& frame) {
+  const std::string_view frame_bytes = frame.get_bytes().get_view();
+  const auto bytes = segment.file->read(frame.get_lsn() - segment.start_lsn, frame_bytes.size());
+  return bytes && (bytes->get_view().starts_with(frame_bytes.substr(0, log::kFramePrefixBytes)) ||
+                   bytes->get_view().find_first_not_of('\0') == std::string_view::npos);
+}
+
+// Returns the frames that only `inner` has intact, or nullopt unless both provably hold the same frames.
+// Either can be the operator's file. Otherwise: frames of a discarded history replace the last copy of
+// confirmed ones.
+std::optional<std::vector<log::Frame>> list_frames_to_copy(const log::SegmentFile& outer,
+                                                           const log::SegmentFile& inner) {
+  std::vector<log::Frame> frames;
+  bool is_proven = true;  // A frame that both have also proves the history before it.
   for (Lsn lsn = inner.start_lsn; lsn < inner.end_lsn;) {
-    const Result<log::FrameBatch> batch = log::read_segment_frames(inner, lsn, kBatchBytes);
-    if (!batch || batch->frames.empty()) break;
-    for (const log::Frame& frame : batch->frames)
-      SITELOG_RETURN_IF_ERROR(
-          outer.file->write(frame.get_lsn() - outer.start_lsn, frame.get_bytes().get_view()));
-    lsn = batch->frames.back().get_end_lsn();
+    const std::optional<log::Frame> outer_frame = read_frame(outer, lsn);
+    const std::optional<log::Frame> inner_frame = read_frame(inner, lsn);
+    if (!outer_frame && !inner_frame) return std::nullopt;
+    const log::Frame& frame = outer_frame ? *outer_frame : *inner_frame;
+    if (outer_frame && inner_frame) {
+      if (outer_frame->get_bytes().get_view() != inner_frame->get_bytes().get_view()) return std::nullopt;
+      is_proven = true;
+    } else {
+      is_proven = is_proven && is_damaged_copy(outer_frame ? inner : outer, frame);
+      if (!outer_frame) frames.push_back(frame);
+    }
+    lsn = frame.get_end_lsn();
+    if (lsn > inner.end_lsn) return std::nullopt;
   }
-  return {};
+  return is_proven ? std::optional(std::move(frames)) : std::nullopt;
 }
 
 // Returns whether `inner_name` has left the log. An `outer_name` without an end can be the end of the log, so
@@ -66,16 +87,20 @@ Result<bool> merge_segment(env::FileSystem& file_system, const path& directory,
   SITELOG_RETURN_IF_ERROR(outer);
   const auto inner = open_segment(file_system, directory, inner_name, env::OpenMode::kRead);
   SITELOG_RETURN_IF_ERROR(inner);
-  if (outer_name.end_lsn && !has_same_bytes(*outer, *inner))
-    SITELOG_RETURN_IF_ERROR(copy_intact_frames(*inner, *outer));
-
   const path inner_path = directory / log::format_segment_name(inner_name);
+  if (!has_same_bytes(*outer, *inner)) {
+    if (may_be_adjacent) return false;  // A repair also starts a segment within another.
+    const auto frames = list_frames_to_copy(*outer, *inner);
+    if (!frames || (!frames->empty() && !outer_name.end_lsn)) {
+      return make_error(
+          "{} and {} differ, and may be of different histories; remove the one that you have copied",
+          inner_path.native(), log::format_segment_name(outer_name));
+    }
+    for (const log::Frame& frame : *frames)
+      SITELOG_RETURN_IF_ERROR(
+          outer->file->write(frame.get_lsn() - outer->start_lsn, frame.get_bytes().get_view()));
+  }
   const bool is_redundant = has_same_bytes(*outer, *inner);
-  // A repair also starts a segment within another, at an unreadable block.
-  if (!is_redundant && outer_name.start_lsn != inner_name.start_lsn &&
-      (may_be_adjacent ||
-       !has_intact_frames({outer->file, outer->start_lsn, inner->end_lsn}, inner->start_lsn)))
-    return false;
   // The operator's copy may still be in the page cache.
   SITELOG_RETURN_IF_ERROR(outer->file->try_sync());
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(directory));
@@ -84,8 +109,8 @@ Result<bool> merge_segment(env::FileSystem& file_system, const path& directory,
                  log::format_segment_name(outer_name));
     SITELOG_RETURN_IF_ERROR(file_system.remove_file(inner_path));
   } else {
-    spdlog::warn("keeping {} with the suffix .nested: it differs from {}", inner_path.native(),
-                 log::format_segment_name(outer_name));
+    spdlog::warn("keeping {} with the suffix .nested: it is a damaged copy of a part of {}",
+                 inner_path.native(), log::format_segment_name(outer_name));
     SITELOG_RETURN_IF_ERROR(file_system.rename_file(inner_path, inner_path.native() + ".nested"));
   }
   return file_system.sync_directory(directory).map([] { return true; });

@@ -302,6 +302,26 @@ TEST_F(NestedSegmentTest, EachCopySuppliesWhatTheOtherHasDamaged) {
   EXPECT_EQ(count_files(".nested"), 1);
 }
 
+TEST_F(NestedSegmentTest, SegmentsOfDifferentHistoriesAreLeftUnchanged) {
+  const path outer_path = write_segment(0, start_index_);
+  const auto read_file = [&](const path& file_path) {
+    return std::string(
+        get_or_throw(env::read_whole_file(file_system_, file_path, env::Caching::kBuffered)).get_view());
+  };
+  for (const std::uint64_t index : {0, 4}) {
+    const path inner_path = write_segment(index, index + 1);
+    const std::string inner_bytes(
+        log::make_frame(get_frame_lsn(index), kFrameBytes, Epoch{2}).get_bytes().get_view());
+    write_file(inner_path, inner_bytes);
+    if (index != 0) file_system_.flip_bit(outer_path, get_frame_lsn(index).get_offset() + 1000);
+    const std::string outer_bytes = read_file(outer_path);
+    get_or_throw(merge_nested_segments(file_system_, "/data/log"));
+    EXPECT_TRUE(read_file(outer_path) == outer_bytes);
+    EXPECT_TRUE(read_file(inner_path) == inner_bytes);
+    get_or_throw(file_system_.remove_file(inner_path));
+  }
+}
+
 TEST_F(NestedSegmentTest, AdjacentSegmentsStay) {
   write_segment(0, 2, /*has_named_end=*/false);
   write_segment(2, start_index_);

@@ -24,6 +24,20 @@ std::filesystem::path get_file_name(const CheckpointFile& file) {
   return std::filesystem::path(file.path()).filename();
 }
 
+// Defers the archived segments first. Otherwise: they make a short unarchived end wait too, and the loss of
+// the other site leaves a gap in the archive.
+LsnRanges choose_deferred_log(const LsnRanges& segments, const store::StorageState& state,
+                              std::uint64_t max_accompanying_bytes) {
+  if (count_bytes(segments) <= max_accompanying_bytes) return {};
+  const LsnRanges required_log = store::list_required_ranges(state);
+  LsnRanges archived_segments = segments;
+  std::erase_if(archived_segments, [&](LsnRange segment) {
+    return !overlaps_range(state.archive.ranges, segment) || overlaps_range(required_log, segment);
+  });
+  return count_bytes(segments) - count_bytes(archived_segments) <= max_accompanying_bytes ? archived_segments
+                                                                                          : segments;
+}
+
 }  // namespace
 
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state,
@@ -148,7 +162,7 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
              !overlaps_range(required_log, segment);
     });
     if (request.accepts_deferred_log()) {
-      LsnRanges deferred_log = count_bytes(ranges) > origin_.max_accompanying_bytes ? ranges : LsnRanges{};
+      LsnRanges deferred_log = choose_deferred_log(ranges, *state, origin_.max_accompanying_bytes);
       // These segments accompany the store, so that the receiver can keep its own bytes of their damage.
       std::erase_if(deferred_log, [&](LsnRange segment) {
         const auto lsn = std::ranges::lower_bound(unrepairable_lsns, segment.begin);

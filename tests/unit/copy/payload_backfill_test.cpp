@@ -98,6 +98,26 @@ TEST_F(PayloadBackfillTest, ArchivedLogThatOnlyIncompleteMembersLackIsForgotten)
   EXPECT_FALSE(backfill_.value().is_active());
 }
 
+TEST_F(PayloadBackfillTest, ShortUnarchivedLogAccompaniesTheStore) {
+  Host& source = hosts_[1];
+  const Lsn last_start_lsn = source.log->list_segments().back().start_lsn;
+  const Lsn hold_lsn{kLogBytes - kFrameBytes};
+  source.store_state.log_payload_ranges.clear();
+  source.store_state.archive = {{{Lsn{}, hold_lsn}}, hold_lsn};
+  source.origin.max_accompanying_bytes = kLogBytes / 2;
+  CopyRequest request;
+  request.mutable_poll()->mutable_open()->set_open_id(1);
+  request.mutable_poll()->mutable_open()->set_accepts_deferred_log(true);
+  CheckpointManifest manifest;
+  for (int count = 0; count < 2; ++count) {
+    source.server.handle_request("caller", request,
+                                 [&](Result<CopyOffer> offer) { manifest = offer.value().manifest(); });
+    scheduler_.run_for(1ms);
+  }
+  EXPECT_EQ(parse_ranges(manifest.deferred_log()), (LsnRanges{{Lsn{}, last_start_lsn}}));
+  EXPECT_EQ(parse_ranges(manifest.log_ranges()), (LsnRanges{{last_start_lsn, Lsn::max()}}));
+}
+
 // Catches: offer_incomplete_checkpoint
 TEST_F(PayloadBackfillTest, IncompleteNodeRefusesACallerThatNeedsEveryPayload) {
   hosts_[0].state.backfill = &backfill_.value();

@@ -41,17 +41,6 @@ def run_json_command(cluster, *arguments):
         return result.returncode, {"stderr": result.stderr}
 
 
-def run_required_command(cluster, *arguments, timeout=30):
-    """Repeats an administrative command until it succeeds, and returns its JSON output."""
-    deadline = time.monotonic() + timeout
-    while True:
-        exit_status, report = run_json_command(cluster, *arguments)
-        if exit_status == 0:
-            return report
-        require_condition(time.monotonic() < deadline, f"{arguments} failed: {report}")
-        time.sleep(0.5)
-
-
 def get_primary(cluster):
     def find_primary():
         status = cluster.get_status()

@@ -1,13 +1,11 @@
 """A RESP client, a wrapper of `sitelog cluster`, and the entry point of the scripts."""
 
 import argparse
-import http.client
 import json
 import os
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
 import sys
 import time
@@ -240,15 +238,6 @@ class Cluster:
                     positions[command[1]] = reply
         return positions
 
-    def count_missing_transfers(self, name, ids):
-        """Returns how many of `ids` node `name` reports as absent, or None if it refuses a read."""
-        try:
-            with self.open_connection(name) as connection:
-                replies = connection.run_pipeline([("TRANSFER.GET", item) for item in ids])
-        except OSError:
-            return None
-        return None if any(isinstance(reply, ErrorReply) for reply in replies) else replies.count(None)
-
 
 def run_script(description, run_scenario, add_arguments=None):
     """Runs run_scenario(cluster, options), which returns (has_bug, message), and exits with 1, 0 or 2."""
@@ -311,30 +300,3 @@ def stop_voter(cluster, name):
         wait_until(lambda: cluster.get_node_status(name).get("voter") is False, 20, 0.3),
         f"{name} stayed a voter",
     )
-
-
-def read_password(cluster, user):
-    with open(os.path.join(cluster.directory, "tls", user + ".password")) as file:
-        return file.readline().rstrip("\r\n")
-
-
-def open_tls_connection(cluster, name, user=None, password=None, timeout=15.0):
-    """Returns a TLS connection to process `name`, which has authenticated if `user` is given."""
-    connection = Connection(cluster.addresses[name], timeout)
-    connection.stream.close()
-    context = ssl.create_default_context(cafile=os.path.join(cluster.directory, "tls", "ca.crt"))
-    connection.socket = context.wrap_socket(connection.socket, server_hostname="127.0.0.1")
-    connection.stream = connection.socket.makefile("rb", 1 << 16)
-    if user:
-        reply = connection.run_command("AUTH", user, password or read_password(cluster, user))
-        require_condition(reply == "OK", f"AUTH {user} got {reply!r}")
-    return connection
-
-
-def get_health_code(cluster, name):
-    processes = json.loads(cluster.run_cluster_command("ps", "--json"))["processes"]
-    connection = http.client.HTTPConnection(
-        next(item["http_address"] for item in processes if item["name"] == name), timeout=5
-    )
-    connection.request("GET", "/health")
-    return connection.getresponse().status

@@ -142,6 +142,8 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
     header.watch_count = operation.is_barrier ? 0 : static_cast<std::uint16_t>(operation.watches.size());
     operation.allows_split |= operation.can_split && route.level < link::kResultLevel;
     header.must_decide = operation.can_split && !operation.allows_split;
+    // Such a node needs it for POSITION inside a transaction that logs nothing.
+    if (route.level < link::kResultLevel) header.min_position = min_position_;
     credential_index_ = operation.credential_index;
     sent_write_bytes_ += operation.byte_count;
     last_write_number_ = host_->send_request(route, header, operation);

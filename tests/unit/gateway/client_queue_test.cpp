@@ -131,6 +131,13 @@ TEST_F(ClientQueueClusterTest, TransferLookupOnAStandbyCarriesTheConnectionsPosi
   EXPECT_EQ(attempts_.back().header.min_position, make_position(1, 50));
 }
 
+TEST_F(ClientQueueClusterTest, WriteForANodeOfLevel1CarriesTheConnectionsPosition) {
+  confirm_write(make_position(1, 50));
+  routes_.set_status(0, *routes_.get_status(0), FeatureLevel::kInitial);
+  add_command({"DEL", "absent"});
+  EXPECT_EQ(attempts_.back().header.min_position, make_position(1, 50));
+}
+
 TEST_F(ClientQueueClusterTest, FirstPositionComesFromThePrimaryDespiteReadOnly) {
   add_command({"READONLY"});
   add_command({"POSITION"});

@@ -16,6 +16,22 @@ SimulatedNode* find_primary(const World& world, const Cluster& cluster) {
   return name.empty() || !cluster.get_node(name).is_open() ? nullptr : &cluster.get_node(name);
 }
 
+// A gap must begin with log whose last copy a fault has destroyed, or cover an object that never counted.
+void check_gaps_were_destroyed(World& world, const consensus::ArchiveState& state) {
+  for (const consensus::ArchiveGap& gap : state.gaps()) {
+    const Lsn lsn{gap.begin_lsn()};
+    archive::Locations stores;
+    for (const archive::SiteLocation& location : world.archives.value().list_locations())
+      stores.push_back(location.store);
+    archive::ArchiveReader reader(stores,
+                                  archive::make_branch(state, archive::find_branch_index(state, lsn)).id);
+    const bool covers_uncounted_object = &gap != &state.gaps(0) && reader.read_header(lsn).has_value();
+    // The byte after a destroyed node's log always counts as destroyed, so the check takes two.
+    CHECK_INVARIANT(contains_range(world.destroyed_log, {lsn, lsn + 2}) || covers_uncounted_object,
+                    "the archive has a gap at LSN {}, although no fault destroyed that log", lsn);
+  }
+}
+
 }  // namespace
 
 consensus::ArchiveStatus get_archive_status(const World& world, const Cluster& cluster) {
@@ -25,7 +41,7 @@ consensus::ArchiveStatus get_archive_status(const World& world, const Cluster& c
 
 bool have_archives_caught_up(const World& world, const Cluster& cluster) {
   const consensus::ArchiveStatus status = get_archive_status(world, cluster);
-  return status.archives_size() == 2 && status.problems().empty() &&
+  return status.archives_size() == 2 && !status.state().is_stopped() && status.problems().empty() &&
          std::ranges::all_of(status.state().archives(),
                              [&](const consensus::ArchiveEntry& entry) {
                                return entry.end().lsn() == status.state().archived_lsn() &&
@@ -71,8 +87,10 @@ void ArchiveScenario::schedule_fault() {
 
 void ArchiveScenario::check_archives() {
   world_.scheduler.run_for(6s);  // An uploader has then noticed an emptied location.
-  // Only these can make log unreadable on every node before it is archived.
-  const bool may_skip = world_.statistics.damage_count != 0 || has_stops_ || !world_.destroyed_log.empty();
+  // Only these, or the destruction of its last copy, can make log unreadable on every node before it is
+  // archived.
+  const bool may_skip_any_log = world_.statistics.damage_count != 0 || has_stops_;
+  const bool may_skip = may_skip_any_log || !world_.destroyed_log.empty();
   for (Duration elapsed{}; !have_archives_caught_up(world_, cluster_); elapsed += 200ms) {
     const consensus::ArchiveStatus status = get_archive_status(world_, cluster_);
     CHECK_INVARIANT(elapsed < kCatchUpTimeout, "the archives did not catch up: {}",
@@ -84,7 +102,9 @@ void ArchiveScenario::check_archives() {
       submit_archive_command(world_, cluster_, command);
     world_.scheduler.run_for(200ms);
   }
-  world_.archives.value().check_locations(get_archive_status(world_, cluster_).state());
+  const consensus::ArchiveState state = get_archive_status(world_, cluster_).state();
+  world_.archives.value().check_locations(state);
+  if (!may_skip_any_log) check_gaps_were_destroyed(world_, state);
 }
 
 }  // namespace sitelog::simulator

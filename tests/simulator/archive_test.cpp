@@ -246,7 +246,6 @@ TEST_P(ArchiveTest, StaleCopyOfAnIdleLocationIsFilled) {
   check_archives();
 }
 
-// Catches: extend_emptied_archive
 TEST_P(ArchiveTest, StaleCopyIsNotExtendedUnderLoad) {
   ASSERT_NO_FATAL_FAILURE(start_archiving());
   for (int count = 0; count < 3; ++count) {

@@ -53,6 +53,21 @@ TEST_F(StoredEndTest, StaleCopyEndsBeforeTheUploadsThatWereInProgress) {
   EXPECT_EQ(end.chain(), expected_end->chain());
 }
 
+// Catches: extend_emptied_archive
+TEST_F(StoredEndTest, ObjectDoesNotCountInAnotherLocationOrWithoutItsPredecessor) {
+  const Lsn counted_lsn{ends_.back().lsn()};
+  log::FrameBuilder builder;
+  builder.start_frame(counted_lsn, 0);
+  builder.append_record("record");
+  EncodedLogObject object(get_last_branch_id(state_), std::vector{builder.seal({Epoch{1}, counted_lsn, 1})});
+  object.set_previous_chain(decode_chain(ends_.back().chain()));
+  const std::string location_id = get_or_throw(load_location_id(store_, 1));
+  EXPECT_TRUE(upload_counted_object(store_, location_id, state_, counted_lsn, object));
+  EXPECT_FALSE(upload_counted_object(store_, "another", state_, counted_lsn, object));
+  remove_objects(ends_.size() - 1, ends_.size());
+  EXPECT_FALSE(upload_counted_object(store_, location_id, state_, counted_lsn, object));
+}
+
 TEST_F(StoredEndTest, SearchContinuesInTheParentOfAnEmptyBranch) {
   consensus::ArchiveBranch& branch = *state_.add_branches();
   branch.set_cluster_id(8);

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+from datetime import datetime
 
 from .history import GATEWAYS, READ_REFUSALS
 from .keyspace import FINAL_VALUE, MARKER_KEY
@@ -51,6 +52,7 @@ def check_site_cuts(history, order, verdict):
     if any("site-loss-rule" in option for option in history.options.up_options):
         return
     writes = [operation for operation in order.logged_indexes if operation.reply == b"OK"]
+    epoch_times = [datetime.fromisoformat(epoch["time"]).timestamp() for epoch in history.epochs]
     for fault in history.faults:
         if not fault.site_cut_interval:
             continue
@@ -59,6 +61,10 @@ def check_site_cuts(history, order, verdict):
                                     and other is not fault and other.end_time > fault.start_time)])
         verdict.counts["seconds without a commit set"] += max(0, int(end_time - start_time))
         for operation in writes:
-            if start_time < operation.start_time and operation.end_time < end_time:
-                verdict.add_violation("rule_unmet", "a write was confirmed while the sites were cut",
-                                      operation)
+            if not (start_time < operation.start_time and operation.end_time < end_time):
+                continue
+            # Log can cross a one-way cut, and the witness's monitor learns of it when it starts an epoch.
+            spans_epoch = any(operation.start_time < time < operation.end_time for time in epoch_times)
+            if not (fault.name == "cut_one_way" and spans_epoch):
+                detail = "a write was confirmed while the sites were cut"
+                verdict.add_violation("rule_unmet", detail, operation)

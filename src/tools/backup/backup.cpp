@@ -129,12 +129,7 @@ Report make_report(const Backup& backup, std::vector<Backup> backups, std::uint6
 void add_absent_log(const Backup& backup, Report& report) {
   const replication::CopyDisk& disk = replication::get_posix_copy_disk();
   const store::StorageState state = get_or_throw(disk.inspect_store(backup.path / "store"));
-  LsnRanges segments;
-  for (const BackupFile& file : backup.manifest.files()) {
-    const auto name = log::parse_segment_name(std::filesystem::path(file.path()).filename().native());
-    if (name && file.byte_count() != 0)
-      segments = unite_ranges(segments, {{name->start_lsn, name->start_lsn + file.byte_count()}});
-  }
+  const LsnRanges segments = list_backup_segments(backup);
   add_damaged_log(list_damaged_log(backup.path), report);
   add_archive_only_log(list_archive_only_log(state, segments), report);
   add_lost_log(subtract_ranges(state.log_payload_ranges, segments), report);

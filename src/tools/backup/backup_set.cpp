@@ -10,6 +10,7 @@
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "env/file_system.h"
+#include "log/segment_file.h"
 
 namespace sitelog::admin {
 namespace {
@@ -115,6 +116,17 @@ bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record)
   const Position position = backup.get_position();
   return is_valid_position(record, position) &&
          !has_conflicting_epoch(record, backup.manifest.record(), position.epoch);
+}
+
+LsnRanges list_backup_segments(const Backup& backup) {
+  LsnRanges segments;
+  for (const BackupFile& file : backup.manifest.files()) {
+    const auto name = log::parse_segment_name(std::filesystem::path(file.path()).filename().native());
+    if (name && file.byte_count() != 0)
+      segments.push_back({name->start_lsn, name->start_lsn + file.byte_count()});
+  }
+  std::ranges::sort(segments, {}, &LsnRange::begin);
+  return segments;
 }
 
 std::vector<std::filesystem::path> list_volume_entries(const std::filesystem::path& directory) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lsn_ranges.h"
 #include "base/result.h"
 #include "base/types.h"
 #include "tools/backup/backup_manifest.pb.h"
@@ -25,6 +26,9 @@ struct Backup {
 
 // Whether the position of `backup` is valid in the history of `record`.
 bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record);
+
+// Returns the range of each segment of `backup` that is not empty.
+LsnRanges list_backup_segments(const Backup& backup);
 
 // Returns the entries of `directory`, except the lost+found of a new file system.
 std::vector<std::filesystem::path> list_volume_entries(const std::filesystem::path& directory);

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "copy/file_writer.h"
 #include "log/segments/segment_set.h"
 #include "tools/backup/backup_set.h"
 #include "tools/backup/damaged_file_error.h"
 #include "tools/backup/file_inspection.h"
+#include "tools/backup/payload_report.h"
 
 namespace sitelog::admin {
 namespace {
@@ -98,6 +101,52 @@ class SegmentSource {
   std::optional<log::SegmentSet> segments_;
 };
 
+// Copies `range` of one segment of `backup` as far as it is intact and of `history`. Returns the copy's end.
+Lsn copy_intact_frames(const Backup& backup, LsnRange range, const consensus::History& history,
+                       const path& log_directory) {
+  SegmentSource source(backup, range.end);
+  replication::FileWriter writer(replication::get_posix_copy_disk(),
+                                 log_directory / log::format_segment_name({range.begin}), /*offset=*/0);
+  Lsn lsn = range.begin;
+  try {
+    while (lsn < range.end) {
+      for (const log::Frame& frame : source.read_frames(lsn)) {
+        if (const Result<> checked = check_frame_epoch(frame, history); !checked)
+          throw DamagedFileError(backup.path, "log", checked.error());
+        get_or_throw(writer.append_parts({&frame.get_bytes(), 1}));
+        lsn = frame.get_end_lsn();
+      }
+    }
+  } catch (const DamagedFileError& error) {
+    spdlog::warn("cannot take the payloads from LSN {} to LSN {} from another backup: {}", lsn, range.end,
+                 error.what());
+  }
+  get_or_throw(writer.close_file({}).status);
+  return lsn;
+}
+
+// Otherwise: the restore leaves out payloads that `base` lacks, although another backup has their last copy.
+void add_absent_payloads(const Backup& base, const std::vector<Backup>& backups, const path& data_directory) {
+  const Result<store::StorageState> inspected =
+      replication::get_posix_copy_disk().inspect_store(data_directory / "store");
+  if (!inspected) return;  // create_restored_node reports why the store does not open.
+  const store::StorageState& state = *inspected;
+  const LsnRanges segments = list_backup_segments(base);
+  const LsnRanges needed_log = unite_ranges(subtract_ranges(state.log_payload_ranges, segments),
+                                            list_archive_only_log(state, segments));
+  LsnRanges gaps = subtract_ranges({{Lsn{}, base.get_position().lsn}}, segments);
+  const consensus::History history(base.manifest.record());
+  for (const Backup& backup : std::views::reverse(backups)) {
+    if (!is_on_history(backup, base.manifest.record()) && !is_on_history(base, backup.manifest.record()))
+      continue;
+    for (const LsnRange part : intersect_ranges(list_backup_segments(backup), gaps)) {
+      if (!overlaps_range(needed_log, part)) continue;
+      const Lsn end_lsn = copy_intact_frames(backup, part, history, data_directory / "log");
+      if (end_lsn != part.begin) gaps = subtract_ranges(gaps, {{part.begin, end_lsn}});
+    }
+  }
+}
+
 Report execute_plan(const config::Config& config, const RestoreTarget& target,
                     const std::vector<Backup>& backups, const RestorePlan& plan, Position position) {
   SegmentSource segments(*plan.log_source, position.lsn);
@@ -110,6 +159,7 @@ Report execute_plan(const config::Config& config, const RestoreTarget& target,
   source.copy_base = [&](const path& data_directory) -> std::optional<RestoreBase> {
     if (plan.base == nullptr) return std::nullopt;
     copy_backup(*plan.base, data_directory);
+    add_absent_payloads(*plan.base, backups, data_directory);
     return RestoreBase{plan.base->path, plan.base->get_position().lsn};
   };
   return create_restored_node(config, target, source);

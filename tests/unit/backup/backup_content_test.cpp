@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "consensus/record/record.h"
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 #include "store/record.h"
 #include "store/rocksdb/rocksdb_storage.h"
@@ -190,6 +191,27 @@ TEST_F(BackupContentTest, FileThatCannotBeReadIsNotCalledDamaged) {
   EXPECT_EQ(scrub_directory().at(0).read_error, "");
   std::filesystem::create_symlink(file_path, file_path);
   EXPECT_NE(scrub_directory().at(0).read_error, "");
+}
+
+TEST_F(BackupContentTest, RestoreTakesLostPayloadsFromAnOlderBackup) {
+  write_mirror(/*keeps_payloads_in_log=*/true, /*frames_per_segment=*/6);
+  const Backup older = get_or_throw(publish_mirror());
+  write_mirror();
+  std::filesystem::remove(find_first_file(mirror_path / "log", ".log"));
+  get_or_throw(replication::save_missing_log(env::get_posix_file_system(), mirror_path / "log",
+                                             {{Lsn{}, frames[4].get_lsn()}}));
+  empty_manifest.set_unix_time_ms(1);
+  get_or_throw(publish_mirror());
+  const auto count_lost_payloads = [&] {
+    std::filesystem::remove_all(config.nodes[0].data_directory);
+    return restore_backup(config, directory, {"main1"}).json.at("lost_payload_count").get<int>();
+  };
+  EXPECT_EQ(count_lost_payloads(), 0);
+  flip_bit(find_first_file(older.path / "log", ".log"),
+           static_cast<std::streamoff>(frames[3].get_lsn().get_offset() + 1000));
+  EXPECT_EQ(count_lost_payloads(), 1);
+  std::filesystem::remove_all(older.path);
+  EXPECT_EQ(count_lost_payloads(), 4);
 }
 
 TEST_F(BackupContentTest, RestoreRefusesFramesOfAnotherEpoch) {

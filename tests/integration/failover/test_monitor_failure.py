@@ -55,8 +55,10 @@ def reach_fetch(cluster, monitor):
     for index in range(6):  # One connection would stop at 4 MiB, until the link has carried the first write.
         cluster.open_connection("main1").send_command("SET", f"large{index}", bytes(10**6))
     wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] > start_lsn + 6e6, "main2 has the log")
+    old_count = cluster.read_log(monitor).count("claiming epoch")
     cluster.kill_processes("main1")
-    wait_for_claim(cluster)
+    # The claim can end between two runs of `status`.
+    wait_for_log_line(cluster, monitor, "claiming epoch", old_count)
 
 
 def reach_activation(cluster, monitor):

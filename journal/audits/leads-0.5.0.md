@@ -109,3 +109,43 @@ changes, and payload expiry across a forced promotion.
 - 883 switchovers after a `store rebuild` and a forced promotion. Audits, restores and old positions stayed right.
 - `store rebuild --destroyed` and the return of a site with new etcd members, in two sites without a witness (one run, no load).
 - `backup --node` of a paused standby fails after 36 s, and works with `--allow-stale`. A removed `replayed` standby redirects every read.
+
+## The fixes of 0.5.0
+
+Two more model-labelled testers ran builds with the fixes (5d8a3677 and e063c758), on a very busy machine. The fixes of three
+of their finds (9529b59d, 692cf156 and 0e27d99e) came too late for them to test.
+
+### Leads
+
+- `drop_restored_void_log` truncates all later log if it meets a void frame below the applied LSN and the last segment is
+  empty. That probably raised the loss in [one find](../bugs/old-backup-segment-overwrites-log.md) from 8 to 24 payloads.
+- In `merge_nested_segments`, a longer foreign segment without an end in its name makes the node's own segment `.nested`.
+- `verify` must read the header of every trimmed object within 10 minutes. The peak rate makes 430,000 objects a day, so on
+  S3 it may always time out.
+- Seen once: `archive skip` of lost objects gave up the log from LSN 0 to 29.6 million, although the nodes had it from
+  12.4 million on. A restore then lost 900 payloads, of which only about 380 were gone on the nodes.
+- `*.unverified` files are removed only when a backfill ends. That includes an end by forgetting archived log, and never
+  happens without a backfill.
+- The backfill forgets archived log while its only holder is briefly down, if another member has no backfill.
+- Seen: `backup --allow-damaged-log` took a source that lacked more payloads than another member.
+- Release 0.4.0 deletes a `replaced/` that has the marker `has-last-payloads`.
+- A closed session whose write is undecided counts as a gateway's connection until the outage ends. Five were seen from one client.
+- While one location is unreachable, the other can lack the payloads of a gap, and neither `archive status` nor
+  `archive verify` can tell. This lead is from the author of another fix.
+
+Not tried: power losses, the replacement of a corrupt store, the combination of frames, `restore_trimmed_gap`, S3,
+`can-stop --host`, and the checks of etcd in `doctor`. The recorded histories had no TLS, users, S3, wrong clocks, restores,
+packet loss between a gateway and a node, or rates above about 4,000 requests/s.
+
+### What held
+
+Each of these ran once.
+
+- About 45 kills during the installation of a rebuild, on a node with blob files and separate volumes. The blob file was
+  always kept, but each late crash leaves an empty `aside-*/`. The run ended before the move to that directory had completed.
+- Four rebuilds while 12% of their syncs failed.
+- From 0.4.0 to the new build and back, with an archive and during a backfill. Release 0.4.0 verified and restored the new
+  build's backups and archive.
+- Three rounds of a switchover, a rebuild and a kill of the primary, under load with an archive. No report raised a false alarm.
+- A restore from a complete backup into emptied locations, and reads on a node that was still copying archived log.
+- A backup's segments with discarded frames in a missing range, if they were not nested in the node's own segments.

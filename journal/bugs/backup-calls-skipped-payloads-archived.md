@@ -14,4 +14,5 @@ trim record, which marks the range as lost.
 **Fix to try.** Move `archive::list_lost_ranges` of the store's trim record from `archive_only_log` to `lost_log`. No
 attempt was made, for lack of time.
 
-**Test.** None of its own yet.
+**Test.** [Its script](../../tests/reproductions/archive/backup-calls-skipped-payloads-archived.py), which `test_open_bug`
+runs as an expected failure.

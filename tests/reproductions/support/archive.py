@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import json
 import pathlib
+import shutil
 import time
 
 from .cluster import convert_map, parse_position, require_condition, wait_until
@@ -138,3 +139,58 @@ def restart_cluster(cluster):
     cluster.run_cluster_command("up")
     cluster.wait_until_healthy()
     return get_primary(cluster)
+
+
+def run_required_command(cluster, *arguments, timeout=30):
+    """Repeats an administrative command until it succeeds, and returns its JSON output."""
+    deadline = time.monotonic() + timeout
+    while True:
+        exit_status, report = run_json_command(cluster, *arguments)
+        if exit_status == 0:
+            return report
+        require_condition(time.monotonic() < deadline, f"{arguments} failed: {report}")
+        time.sleep(0.5)
+
+
+def destroy_cluster(cluster):
+    """Kills every process, and deletes the data of the nodes and of etcd. The archive stays."""
+    cluster.run_cluster_command("kill", "monitors", *(["gateway"] if "gateway" in cluster.addresses else []))
+    cluster.run_cluster_command("wipe", "nodes", "etcd")
+
+
+def run_restore(cluster, *options):
+    """Restores into an empty data directory of main1. Returns (exit status, report)."""
+    cluster.run_cluster_command("wipe", "main1")
+    return run_json_command(cluster, "restore", "--node", "main1", *options)
+
+
+def start_restored_cluster(cluster):
+    cluster.run_cluster_command("start", "all")
+    run_required_command(cluster, "store", "rebuild", timeout=40)
+    cluster.wait_until_healthy(60)
+
+
+def start_cluster_with_lost_objects(cluster):
+    """Empties both locations after a trim. Returns {id: position} of transfers whose payloads are lost."""
+    cluster.start_cluster(
+        *SMALL_TOPOLOGY,
+        "--archive",
+        settings=[
+            *SHORT_LOG_SETTINGS,
+            "storage.memory_bytes=128MiB",
+            "replication.replace_slow_primary=false",
+        ],
+    )
+    cluster.wait_until_healthy()
+    cluster.create_accounts()
+    old_positions = write_transfers(cluster, "old", 100)
+    wait_until_archived(cluster, get_last_lsn(write_transfers(cluster, "later", 400)))
+    wait_until_trimmed(cluster, get_last_lsn(old_positions))
+    cluster.run_cluster_command("terminate", "nodes")  # This empties their caches of the log.
+    for site in SITES:
+        shutil.rmtree(get_location_path(cluster, site))
+        get_location_path(cluster, site).mkdir()
+    cluster.run_cluster_command("start", "nodes")
+    cluster.wait_until_healthy()
+    time.sleep(10)
+    return old_positions

@@ -8,6 +8,7 @@
 #include "archive/format/archive_reader.h"
 #include "archive/format/object_download.h"
 #include "base/encoding.h"
+#include "base/threads.h"
 
 namespace sitelog::archive {
 namespace {
@@ -136,7 +137,7 @@ Result<> StoredLogScanner::load_extents(const std::vector<ObjectKey>& keys) {
   };
   std::vector<std::future<Result<>>> jobs;
   for (std::size_t count = 1; count < std::min(options_.thread_count, new_keys.size()); ++count)
-    jobs.push_back(std::async(std::launch::async, read_extents));
+    jobs.push_back(std::async(kAsyncIfPossible, read_extents));
   Result<> result = read_extents();
   for (std::future<Result<>>& job : jobs) {
     if (Result<> job_result = job.get(); !job_result) result = std::move(job_result);

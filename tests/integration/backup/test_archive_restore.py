@@ -181,6 +181,9 @@ def test_damage_is_repaired_bypassed_or_refused(make_cluster):
     for prefix in "abc":
         batches.append(write_transfers(cluster.open_connection("gateway"), prefix, mebibytes=1))
         wait_until_archived(cluster, batches[-1][f"{prefix}-31"])
+    # Otherwise the nodes can notice the lost object, and refill it or take a checkpoint, before the command.
+    cluster.run_admin_command("archive", "stop")
+    cluster.run_admin_command("archive", "verify")
 
     def find_object(site, position):
         return next(path for path in list_objects(cluster, site, "log/*/*/*")

@@ -1,7 +1,7 @@
 # Tests that changed in 0.5.0
 
 A test may be replaced only if it was wrong, and only by one as strict. This is a model-labelled review, by a reviewer who
-wrote none of the fixes, of the changes to existing files in `tests/` between release 0.4.0 (`237933a8`) and `5a06c28b`.
+wrote none of the fixes, of the changes to existing files in `tests/` between release 0.4.0 (`237933a8`) and `86ffc579`.
 
 The reviewer read the authors' lists and each part of the diff that removes or changes a line. It built nothing and ran no C++
 test, so the verdicts come from reading. New tests were not reviewed.
@@ -15,6 +15,8 @@ test, so the verdicts come from reading. New tests were not reviewed.
 | `OneWrongClockMovesLogTimeByAtMostASecond` used only clusters in which every member answers | It hid a changed result: if three of six nodes answer and one clock is slow, log time now follows that clock. That cannot be told from two clocks that are ahead, whose effect is permanent. **The old cases are back** in `OneWrongClockOfSixMattersOnlyIfItIsSlowAndHalfAreSilent`. That case is **weaker than in 0.4.0, by design**, and is a [known issue](../../docs/known-issues.md#wrong-clocks) |
 | The simulated operator may run `archive skip` if `destroyed_log` is not empty. Not listed at first | The reason is right, but that holds after almost any replacement of a disk, and nothing checked the gaps. **`check_gaps_were_destroyed` was added** (7a570150). It checks only where a gap begins, and `destroyed_log` includes trimmed log, so a gap that is too long would still pass |
 | The new check `rule_unmet` of the command history skips a write that spans a new epoch during a one-way cut | Accepted with a reservation. Log can cross a cut of the acknowledgements, so the check was wrong. But the exemption ignores the cut's direction, and nobody read the remote log of the seed that failed. The check is new in 0.5.0, so no coverage of 0.4.0 is lost |
+| `reach_fetch` in `test_monitor_failure.py` waits for the log line `claiming epoch`, and no longer for the stored claim | The old wait could miss a short state. But the fault can now come before etcd has the claim, as in `reach_claim`. **Unresolved:** it should wait until `fence_epoch` exceeds the old epoch |
+| `test_damage_is_repaired_bypassed_or_refused` stops archiving and runs `archive verify` before it damages objects | The stop is accepted, because the nodes now repair a lost object themselves. **Unresolved:** the added command repairs, so it can hide a problem that the test used to count. It should be a dry run |
 
 ## Accepted
 
@@ -47,8 +49,9 @@ Renamed functions, new parameters and code that moved into helpers change no ass
 
 ## The testers' scripts
 
-- The script of `n16-kept-transfer-is-listed-as-discarded` selects with `--since`, which the runbook no longer uses. Its author
-  names `test_commands_agree_on_an_archive_that_starts_late` as the replacement. The reviewer did not compare the two.
+- The script of `n16-kept-transfer-is-listed-as-discarded` selects with `--since`, which the runbook no longer uses. Its
+  replacement, `test_commands_agree_on_an_archive_that_starts_late`, checks the listing with `--after` at a transfer's own time.
+  That is accepted, although it does not compare the listing with the restore's position, as the script did.
 - The script of `rolling-restart-gateway-errors` still shows its bug for scans, which stay a known issue.
 - The reviewer moved the open bugs' scripts to `tests/reproductions` itself, so **nobody else has checked that**. A comparison
   of the syntax trees showed the same statements, except for these. `many-store-files-abort-copy-source` also counts the new error

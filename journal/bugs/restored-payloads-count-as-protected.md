@@ -1,18 +1,16 @@
-# After a restore without the archive, one site's payloads count as protected
+# After a restore without the archive, one site's payloads counted as protected
 
-**Status.** Open. No fix has been tried.
+**Who found it.** A model-labelled tester of this round's fixes.
 
-**Who found it.** A model-labelled tester, on a build of 0.5.0, with real processes.
+**How it showed.** The operator restored a complete backup, removed the `[[archive]]` tables and ran `archive stop`. `dr1` was still copying the payloads, but `status` said `loses no confirmed write` and `verify` passed.
 
-**How it shows.** The nodes and both locations were lost. The operator restored a complete backup, removed the
-`[[archive]]` tables and ran `archive stop`. `main1` served all 25 sampled payloads, and `dr1`, a voter, none yet.
-`status` said `loses no confirmed write`, and `verify` passed. Without the stop, `status` said `AT RISK`, but `verify`
-still passed. The tester reports that 0.4.0 has it too.
+**Cause.** With a retired archive, `PayloadCopies` knew no trimmed log, so every node counted as a holder of all of it. `verify` looked only for archived log that was on no node at all.
 
-**Cause, inferred.** `is_retired` empties `archived_log_`, so every node counts as a holder of that log. The backfill
-reports only `list_required_ranges` as missing, and `verify` looks only for log that is on no node.
+**Fix.** A node never counts for archived log before its log's start. While its backfill lacks such log and another node has it, `status` shows `AT RISK` unless two sites hold it, and the last holder cannot leave.
+`verify` fails for that node unless a working location holds the log, and warns of a retired archive's log that no node has. The alarms [end with the backfill](../decisions/reports-need-evidence.md).
 
-**Where else to look.** By the code, `member remove` lets the last holder of those payloads leave.
+**Test.** `ArchiveReportTest.LogOfARetiredArchiveIsProtectedDuringABackfill` and `test_reports_wait_for_the_copy_of_payloads_restored_without_their_archive`.
 
-**Test.** [Its script](../../tests/reproductions/archive/restored-payloads-count-as-protected.py), which `test_open_bug`
-runs as an expected failure.
+**Cost.** After such a restore, `verify` passes only once every node has finished its copy.
+
+**What remains.** The node's row in `status` has no remark for this copy. `member remove` does not protect a holder that is silent.

@@ -1,19 +1,14 @@
-# After `archive skip` of lost objects, `verify` and `status` report no loss
+# After `archive skip` of lost objects, `verify` and `status` reported no loss
 
-**Status.** Open. No fix has been tried.
+**Who found it.** A model-labelled tester of this round's fixes. Two of them had caused it together.
 
-**Who found it.** A model-labelled tester, on a build of 0.5.0, with real processes.
+**How it showed.** Both locations lost objects whose log the nodes had trimmed. After `archive skip`, 100 of 100 old payloads were unreadable, but `verify` passed and `status` named no loss.
 
-**How it shows.** Both locations lost objects whose log the nodes had trimmed, and the operator ran `archive skip`. All
-100 old payloads were unreadable, but `verify` passed, and `status` said `loses no confirmed write`. Before the skip,
-both reported the loss. The bug comes from two fixes of 0.5.0 together: the skip below the archive's head, and the check
-of trimmed log.
+**Cause.** `PayloadCopies` left every gap out of the trimmed log, because nodes keep a gap's payloads. They do not keep those of a gap that replaces lost objects, and their digests leave those to the archive. So nothing checked them.
 
-**Cause, inferred.** `list_archived_ranges` (`src/consensus/health/payload_copies.cpp`) subtracts every gap, also a lost
-one, while the store's archived ranges still excuse those payloads in `PayloadVerifier`. So nothing checks them.
+**Fix.** Such a gap counts as trimmed log that no location holds. `verify` fails for the part that no node has, unless `--allow-damaged-log` is passed. `status` names it under `Lost payloads`.
+`survives_site_loss` stays true and departures stay possible, because [an alarm must be able to end](../decisions/reports-need-evidence.md).
 
-**Where else to look.** `status`, `can-stop` and `member remove` should not protect the last copy of whatever nodes
-still have of such a gap. [A backup](backup-calls-skipped-payloads-archived.md) reports the gap wrongly too.
+**Test.** `ArchiveReportTest.SkippedObjectsAreReportedAsLost`, and `test_operator_can_skip_an_object_that_is_lost_everywhere` for `verify`.
 
-**Test.** [Its script](../../tests/reproductions/archive/verify-passes-after-skip-of-lost-objects.py), which
-`test_open_bug` runs as an expected failure.
+**Cost.** `verify` needs the option until those payloads expire. It compares ranges of log, so it can also fail for a gap that had no payload.

@@ -117,6 +117,12 @@ void add_summary_rows(const ArchiveStatus& status, const Json& json, std::vector
   rows.push_back({"Archive:", summarize_status(status)});
   for (const Json& problem : json.at("problems"))
     rows.push_back({"Archive problem:", problem.get<std::string>()});
+  if (const LsnRanges lost_log = archive::list_lost_ranges(status.state()); !lost_log.empty()) {
+    rows.push_back({"Lost payloads:", fmt::format("`archive skip` gave up {} of log between LSN {} and {}; "
+                                                  "only the payloads that a node still has are readable",
+                                                  format_rounded_byte_count(count_bytes(lost_log)),
+                                                  lost_log.front().begin, lost_log.back().end)});
+  }
 }
 
 std::string format_archive_table(const Json& archives) {

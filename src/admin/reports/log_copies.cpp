@@ -83,9 +83,28 @@ bool is_confirmed_lsn_unknown(const ClusterState& state, const NodeStatus* prima
   return confirmed_lsn == Lsn{} || (may_lack_recovery_quorum && has_unreachable_member(state));
 }
 
-SiteLossRisk find_single_site_payloads(const consensus::PayloadCopies& copies,
+// Returns the log that raises no alarm, because the operator has given it up (a retired archive, or skipped
+// objects) and no running backfill can still copy it.
+LsnRanges list_abandoned_log(const ClusterState& state, const consensus::PayloadCopies& copies,
+                             const consensus::ArchiveEvidence& archive) {
+  if (archive.status == nullptr) return {};
+  LsnRanges ranges = copies.get_archived_log();
+  if (!archive.is_retired())
+    ranges = subtract_ranges(ranges, consensus::list_archived_ranges(archive.status->state(), Lsn::max()));
+  // An unreachable member may hold any of it.
+  const LsnRanges lost_log = has_unreachable_member(state) ? LsnRanges{} : copies.select_unheld_log(ranges);
+  for (const NodeStatus* status : list_reachable_statuses(state)) {
+    ranges = subtract_ranges(ranges, consensus::list_missing_payloads(*status));
+    if (status->log_health().has_backfill())
+      ranges = subtract_ranges(ranges, subtract_ranges(copies.list_trimmed_log(*status), lost_log));
+  }
+  return ranges;
+}
+
+SiteLossRisk find_single_site_payloads(const ClusterState& state, const consensus::PayloadCopies& copies,
                                        const consensus::ArchiveEvidence& archive) {
-  const LsnRanges ranges = copies.select_unprotected_log({{Lsn{}, Lsn::max()}});
+  const LsnRanges ranges = subtract_ranges(copies.select_unprotected_log({{Lsn{}, Lsn::max()}}),
+                                           list_abandoned_log(state, copies, archive));
   if (ranges.empty()) return {};
   if (archive.is_unknown())
     return {"no primary reports whether the archive holds the log that the nodes lack", /*is_unknown=*/true};
@@ -144,7 +163,7 @@ SiteLossRisk find_missing_site_copy(const ClusterState& state, std::span<const r
   }
   if (is_confirmed_lsn_unknown(state, primary, confirmed_lsn))
     return {"the nodes that answer cannot tell where the confirmed log ends", /*is_unknown=*/true};
-  return find_single_site_payloads(copies, archive);
+  return find_single_site_payloads(state, copies, archive);
 }
 
 std::string find_last_payload_holder(const ClusterState& state, const std::vector<std::string>& names) {

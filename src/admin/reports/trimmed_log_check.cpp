@@ -1,5 +1,6 @@
 #include "admin/reports/trimmed_log_check.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 #include <set>
@@ -25,6 +26,8 @@ struct SearchResult {
   std::uint64_t trimmed_bytes = 0;
   LsnRanges missing_log;
   std::vector<std::string> errors;  // With one, `missing_log` may exist after all.
+  LsnRanges retired_log;            // On no node, and given up with the archive's tables.
+  std::vector<std::string> incomplete_nodes;
 };
 
 // Shared with the threads that scan the locations.
@@ -53,6 +56,22 @@ LsnRanges list_log_on_no_node(const ClusterState& state, const consensus::Archiv
     if (status.flushed_lsn() != 0) ranges = intersect_ranges(ranges, copies.list_trimmed_log(status));
   }
   return ranges;
+}
+
+// Returns the nodes whose backfill has yet to copy archived log from `start_lsn` on that only other nodes
+// hold. Their digests leave its payloads to the archive.
+std::vector<std::string> list_incomplete_nodes(const ClusterState& state,
+                                               const consensus::ArchiveEvidence& evidence, Lsn start_lsn) {
+  const consensus::PayloadCopies locations(evidence);
+  const LsnRanges node_log = subtract_ranges(locations.select_unheld_log({{start_lsn, Lsn::max()}}),
+                                             list_log_on_no_node(state, evidence));
+  std::vector<std::string> names;
+  for (const consensus::NodeView& node : state.view.nodes()) {
+    if (node.status().log_health().has_backfill() &&
+        !intersect_ranges(node_log, locations.list_trimmed_log(node.status())).empty())
+      names.push_back(node.name());
+  }
+  return names;
 }
 
 // Nothing interrupts a request to a hung file system. So each location has a detached thread, and the search
@@ -99,6 +118,23 @@ Result<SearchResult> search_locations(const config::Config& config, const archiv
   return result;
 }
 
+// Looks for `trimmed_log`, which is on no node.
+Result<SearchResult> search_archive(const config::Config& config, const consensus::ArchiveEvidence& evidence,
+                                    const LsnRanges& trimmed_log, Duration timeout) {
+  if (trimmed_log.empty()) return SearchResult{};
+  if (evidence.is_unknown()) return make_error("no primary reports what is archived");
+  if (evidence.is_retired()) return SearchResult{.retired_log = trimmed_log};
+  const archive::ArchiveState& state = evidence.status->state();
+  const LsnRanges skipped_log = intersect_ranges(trimmed_log, archive::list_lost_ranges(state));
+  const LsnRanges object_log = subtract_ranges(trimmed_log, skipped_log);
+  Result<SearchResult> result =
+      object_log.empty() ? SearchResult{} : search_locations(config, state, object_log, timeout);
+  if (!result) return result;
+  if (result->missing_log.empty()) result->errors.clear();
+  result->missing_log = unite_ranges(result->missing_log, skipped_log);
+  return result;
+}
+
 Result<SearchResult> search_trimmed_log(const ClusterClient& client,
                                         const std::vector<ReplicaDigest>& replicas, Duration timeout) {
   Lsn start_lsn = Lsn::max();
@@ -111,9 +147,9 @@ Result<SearchResult> search_trimmed_log(const ClusterClient& client,
   const consensus::ArchiveEvidence evidence = find_archive_evidence(*state);
   const LsnRanges missing_log =
       intersect_ranges(list_log_on_no_node(*state, evidence), {{start_lsn, Lsn::max()}});
-  if (missing_log.empty()) return SearchResult{};
-  if (evidence.is_unknown()) return make_error("no primary reports what is archived");
-  return search_locations(client.get_config(), evidence.status->state(), missing_log, timeout);
+  Result<SearchResult> result = search_archive(client.get_config(), evidence, missing_log, timeout);
+  if (result) result->incomplete_nodes = list_incomplete_nodes(*state, evidence, start_lsn);
+  return result;
 }
 
 // Empty if the archive has all of the log.
@@ -143,6 +179,20 @@ void add_trimmed_log_check(const ClusterClient& client, const std::vector<Replic
         "The archive has the objects of the {} that every node has trimmed. `sitelog archive verify` checks "
         "their content.\n",
         format_rounded_byte_count(result->trimmed_bytes));
+  } else if (!result->retired_log.empty()) {
+    report.text +=
+        fmt::format("WARNING: no node has {} of trimmed log, whose payloads were given up with the archive\n",
+                    format_rounded_byte_count(count_bytes(result->retired_log)));
+  }
+  if (result && !result->incomplete_nodes.empty()) {
+    report.text +=
+        fmt::format("FAILED: still copying old payloads that no working archive location holds: {}\n",
+                    fmt::join(result->incomplete_nodes, ", "));
+    for (const std::string& name : result->incomplete_nodes) {
+      Json& names = report.json["unverified_nodes"];
+      if (std::ranges::count(names, Json(name)) == 0) names.push_back(name);
+    }
+    report.json["ok"] = report.is_success = false;
   }
 }
 

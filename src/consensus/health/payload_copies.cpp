@@ -23,6 +23,28 @@ bool is_location_confirmed(const ArchiveStatus& status, const ArchiveEntry& entr
          std::ranges::count(status.state().archives(), entry.location_id(), &ArchiveEntry::location_id) == 1;
 }
 
+// Returns the log whose payloads the stores leave to the archive. It includes the gaps that replace lost
+// objects.
+LsnRanges list_trimmable_log(const ArchiveState& state) {
+  ArchiveState trim_state = state;
+  trim_state.clear_gaps();
+  for (const ArchiveGap& gap : state.gaps()) {
+    if (gap.end_chain().empty()) *trim_state.add_gaps() = gap;
+  }
+  return list_archived_ranges(trim_state, Lsn{state.archived_lsn()});
+}
+
+// Returns the absent log of a node that other nodes must keep. Log that the operator has given up (a retired
+// archive, or skipped objects) counts only during the node's backfill: no later event copies it, so a refusal
+// would never end.
+LsnRanges list_needed_log(const PayloadCopies& copies, const ArchiveEvidence& archive,
+                          const NodeStatus& status) {
+  if (archive.status == nullptr || status.log_health().has_backfill()) return copies.list_absent_log(status);
+  if (archive.is_retired()) return {};
+  return intersect_ranges(copies.list_trimmed_log(status),
+                          list_archived_ranges(archive.status->state(), Lsn::max()));
+}
+
 // Returns the log that `node` may hold. Joined ranges hide what it holds between them, so then its byte count
 // is compared with those of `peers`, which would have to replace it.
 LsnRanges list_possible_log(const PayloadCopies& copies, const SiteNode& node,
@@ -75,9 +97,10 @@ std::string get_archive_tables(const NodeStatus& status) {
 
 PayloadCopies::PayloadCopies(const ArchiveEvidence& archive) {
   if (archive.is_unknown()) archived_log_ = {{Lsn{}, Lsn::max()}};
-  if (archive.status == nullptr || archive.is_retired()) return;
+  if (archive.status == nullptr) return;
   const ArchiveState& state = archive.status->state();
-  archived_log_ = list_archived_ranges(state, Lsn{state.archived_lsn()});
+  archived_log_ = list_trimmable_log(state);
+  if (archive.is_retired()) return;
   for (const ArchiveEntry& entry : state.archives()) {
     if (is_location_confirmed(*archive.status, entry))
       add_copy(entry.site(), list_archived_ranges(state, Lsn{entry.end().lsn()}));
@@ -134,7 +157,7 @@ EndangeredPayloads find_endangered_payloads(std::span<const SiteNode> remaining_
   for (const SiteNode& node : remaining_nodes) {
     const NodeStatus& status = *node.status;
     ranges = unite_ranges(ranges, leaving_node.status == nullptr ? list_missing_payloads(status)
-                                                                 : copies.list_absent_log(status));
+                                                                 : list_needed_log(copies, archive, status));
     if (node.site == leaving_node.site) site_peers.push_back(node);
     if (!NodeCondition(status).has_unusable_store() && status.log_conflict().empty() &&
         !has_repairable_log_damage(status, statuses))

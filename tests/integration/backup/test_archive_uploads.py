@@ -81,6 +81,10 @@ def test_operator_can_skip_an_object_that_is_lost_everywhere(make_cluster):
     wait_for_healthy_archive(cluster)
     [gap] = get_archive_status(cluster)["gaps"]
     assert gap["begin_lsn"] < get_lsn(positions["old-0"]) <= gap["end_lsn"] == int(lost_path.name)
+    result = cluster.run_admin_command("verify", check=False)
+    assert result.returncode == 1 and "no node and no archive location has" in result.stdout
+    cluster.run_admin_command("verify", "--allow-damaged-log")
+    assert "Lost payloads:" in cluster.run_admin_command("status", check=False).stdout
     cluster.wipe_processes("nodes", "monitors", "etcd")
     report = restore_data(cluster, *make_archive_options(cluster, ["dr"]))
     assert get_lsn(report["position"].encode()) >= get_lsn(position)

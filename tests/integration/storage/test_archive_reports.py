@@ -1,9 +1,12 @@
 """The reports count the archive's locations. The unit tests of the module admin have more cases."""
 
 import os
+import re
 
-from ..support.storage import get_lsn, write_transfers
-from .test_archive import NO_LOCAL_LOG, list_log_objects, wait_until_trimmed
+from ..backup.test_archive_restore import restore_data
+from ..backup.test_backup import create_backup, destroy_cluster, start_restored_cluster
+from ..support.storage import SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, get_lsn, write_transfers
+from .test_archive import NO_LOCAL_LOG, list_log_objects, wait_until_archived, wait_until_trimmed
 
 
 def test_reports_notice_the_loss_of_trimmed_log(make_cluster):
@@ -46,3 +49,30 @@ def test_reports_notice_the_loss_of_trimmed_log(make_cluster):
     delete_first_payload("main")
     result = cluster.run_admin_command("verify", check=False)
     assert result.returncode == 1 and "no node and no archive location has" in result.stdout
+
+
+def test_reports_wait_for_the_copy_of_payloads_restored_without_their_archive(make_cluster):
+    cluster = make_cluster("--archive", settings=SMALL_SEGMENTS | {"timeouts.silence_timeout": "5s"})
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=64)
+    wait_until_archived(cluster, positions)
+    create_backup(cluster)
+    destroy_cluster(cluster)
+    (cluster.directory / "archive").rename(cluster.directory / "lost")
+    config_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(re.sub(r"\[\[archive\]\]\n(?:[^\[\n].*\n)*", "", config_text))
+    restore_data(cluster, "--from", cluster.directory / "backups")
+    cluster.run_cluster_command("link", "main", "dr", "--bandwidth-mbit", 8)
+    start_restored_cluster(cluster)
+    cluster.run_admin_command("archive", "stop")
+
+    result = cluster.run_admin_command("verify", check=False)
+    assert result.returncode == 1 and re.search("still copying old payloads.*dr1", result.stdout)
+    cluster.wait_for_status(lambda status: "only site main holds" in status["site_loss_risk"],
+                            "status names the site with the payloads")
+
+    cluster.run_cluster_command("link", "main", "dr", "--bandwidth-mbit", 1000)
+    cluster.wait_for_status(lambda status: all(not node["backfill"] for node in status["nodes"]),
+                            "every backfill has ended", TRIM_TIMEOUT)
+    assert cluster.get_status()["survives_site_loss"]
+    cluster.run_admin_command("verify")
+    assert_payloads(cluster.open_connection("dr1"), dict(list(positions.items())[::64]))

@@ -252,6 +252,25 @@ class ArchiveReportTest : public ReportTest {
   consensus::ArchiveStatus& get_archive() { return *nodes.front().status.mutable_archive(); }
   Json get_status() { return report_status(make_state(), config, "f").json; }
   std::string get_risk() { return get_status().at("site_loss_risk"); }
+
+  // Only main2 has the log's first 100 MiB, which the operator has given up.
+  void expect_protection_only_during_backfill() {
+    nodes[1].status.set_log_start_lsn(0);
+    nodes.back().status.mutable_log_health()->mutable_backfill();
+    EXPECT_THAT(get_risk(), HasSubstr("only site main holds"));
+    EXPECT_THAT(report_can_stop(make_state(), {"main2"})->text, HasSubstr("the last reachable copy"));
+    EXPECT_TRUE(report_can_stop(make_state(), {"dr2"})->is_success);
+
+    nodes.back().status.mutable_log_health()->clear_backfill();
+    EXPECT_EQ(get_risk(), "");
+    EXPECT_TRUE(report_can_stop(make_state(), {"main2"})->is_success);
+
+    // The backfill has no source.
+    nodes.back().status.mutable_log_health()->mutable_backfill();
+    nodes[1].status.set_log_start_lsn(kEndLsn / 2);
+    EXPECT_EQ(get_risk(), "");
+    EXPECT_TRUE(report_can_stop(make_state(), {"main2"})->is_success);
+  }
 };
 
 TEST_F(ArchiveReportTest, TrimmedLogNeedsWorkingLocationsInTwoSites) {
@@ -280,6 +299,29 @@ TEST_F(ArchiveReportTest, StoppedArchiveMattersUntilItsTablesAreRemoved) {
   EXPECT_NE(get_risk(), "");
   for (consensus::NodeState& node : nodes) set_archive_tables({}, node.status);
   EXPECT_EQ(get_risk(), "");
+}
+
+TEST_F(ArchiveReportTest, LogOfARetiredArchiveIsProtectedDuringABackfill) {
+  get_archive().mutable_state()->set_is_stopped(true);
+  for (consensus::NodeState& node : nodes) set_archive_tables({}, node.status);
+  expect_protection_only_during_backfill();
+}
+
+TEST_F(ArchiveReportTest, SkippedObjectsAreReportedAsLost) {
+  consensus::ArchiveGap& gap = *get_archive().mutable_state()->add_gaps();
+  gap.set_end_lsn(100 * kMiB);
+  const auto count_unheld_bytes = [&] {
+    const consensus::PayloadCopies copies({&get_archive(), /*is_configured=*/true});
+    return count_bytes(copies.select_unheld_log(copies.list_trimmed_log(nodes.back().status)));
+  };
+  // The nodes keep the payloads of an ordinary gap.
+  EXPECT_EQ(count_unheld_bytes(), 0U);
+  EXPECT_THAT(report_status(make_state(), config, "f").text, testing::Not(HasSubstr("Lost payloads:")));
+
+  gap.set_end_chain(std::string(32, 'c'));
+  EXPECT_EQ(count_unheld_bytes(), 100 * kMiB);
+  EXPECT_THAT(report_status(make_state(), config, "f").text, HasSubstr("`archive skip` gave up 100"));
+  expect_protection_only_during_backfill();
 }
 
 TEST_F(ArchiveReportTest, OnlyNodeWithTheLogOfALostArchiveCannotStop) {

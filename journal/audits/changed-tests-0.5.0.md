@@ -15,8 +15,8 @@ test, so the verdicts come from reading. New tests were not reviewed.
 | `OneWrongClockMovesLogTimeByAtMostASecond` used only clusters in which every member answers | It hid a changed result: if three of six nodes answer and one clock is slow, log time now follows that clock. That cannot be told from two clocks that are ahead, whose effect is permanent. **The old cases are back** in `OneWrongClockOfSixMattersOnlyIfItIsSlowAndHalfAreSilent`. That case is **weaker than in 0.4.0, by design**, and is a [known issue](../../docs/known-issues.md#wrong-clocks) |
 | The simulated operator may run `archive skip` if `destroyed_log` is not empty. Not listed at first | The reason is right, but that holds after almost any replacement of a disk, and nothing checked the gaps. **`check_gaps_were_destroyed` was added** (7a570150). It checks only where a gap begins, and `destroyed_log` includes trimmed log, so a gap that is too long would still pass |
 | The new check `rule_unmet` of the command history skips a write that spans a new epoch during a one-way cut | Accepted with a reservation. Log can cross a cut of the acknowledgements, so the check was wrong. But the exemption ignores the cut's direction, and nobody read the remote log of the seed that failed. The check is new in 0.5.0, so no coverage of 0.4.0 is lost |
-| `reach_fetch` in `test_monitor_failure.py` waits for the log line `claiming epoch`, and no longer for the stored claim | The old wait could miss a short state. But the fault can now come before etcd has the claim, as in `reach_claim`. **Unresolved:** it should wait until `fence_epoch` exceeds the old epoch |
-| `test_damage_is_repaired_bypassed_or_refused` stops archiving and runs `archive verify` before it damages objects | The stop is accepted, because the nodes now repair a lost object themselves. **Unresolved:** the added command repairs, so it can hide a problem that the test used to count. It should be a dry run |
+| `reach_fetch` in `test_monitor_failure.py` waits for the log line `claiming epoch`, and no longer for the stored claim | The old wait could miss a short state. But the fault can now come before etcd has the claim, as in `reach_claim`. It now waits until `fence_epoch` exceeds the old epoch, as the review asked |
+| `test_damage_is_repaired_bypassed_or_refused` stops archiving and runs `archive verify` before it damages objects | The stop is accepted, because the nodes now repair a lost object themselves. The added command repairs, so it could hide a problem, and the review asked for a dry run. The test instead asserts that it finds no problem with a log object, because the stop can interrupt a checkpoint's copy. That answer is not reviewed |
 
 ## Accepted
 

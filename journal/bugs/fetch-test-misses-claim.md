@@ -6,4 +6,4 @@
 
 **Cause.** The test was wrong. It polled `status` for a state that the product ends by itself: the recovery gave up the unconfirmed 6 MB after 1.3 s instead of copying them.
 
-**Fix.** It waits for the monitor's log line, as the other steps do. Its faults and assertions are unchanged.
+**Fix.** It waits until the fence epoch exceeds the old epoch, which stays true. Its faults and assertions are unchanged.

@@ -203,6 +203,7 @@ Result<> GapPlanner::skip_unreadable_log(ArchiveState& state, const std::set<std
 
 Result<> GapPlanner::skip_stalled_log(ArchiveState& state, const ArchiveEntry& entry,
                                       LsnRange unreadable_log) const {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `entry` is a part of `state`, which changes.
   const ArchivePoint end = entry.end();
   const Lsn start_lsn = find_next_object_range(state, Lsn{end.lsn()}).begin;
   std::optional<ArchivePoint> next_start;

@@ -183,7 +183,8 @@ def test_damage_is_repaired_bypassed_or_refused(make_cluster):
         wait_until_archived(cluster, batches[-1][f"{prefix}-31"])
     # Otherwise the nodes can notice the lost object, and refill it or take a checkpoint, before the command.
     cluster.run_admin_command("archive", "stop")
-    cluster.run_admin_command("archive", "verify")
+    # The stop can interrupt the copy of a checkpoint between the locations, but no log object may be missing.
+    assert "/log/" not in json.dumps(cluster.run_json_command("archive", "verify")["problems"])
 
     def find_object(site, position):
         return next(path for path in list_objects(cluster, site, "log/*/*/*")

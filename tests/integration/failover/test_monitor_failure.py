@@ -50,15 +50,15 @@ def reach_quorum(cluster, monitor):
 
 def reach_fetch(cluster, monitor):
     """Leaves 6 MB of log only in main. The link needs seconds to copy it."""
+    old_epoch = cluster.get_status()["epoch"]
     start_lsn = cluster.get_node_status("main2")["flushed_lsn"]
     cluster.change_link("main", "dr", "--bandwidth-mbit", 20, "--one-way")
     for index in range(6):  # One connection would stop at 4 MiB, until the link has carried the first write.
         cluster.open_connection("main1").send_command("SET", f"large{index}", bytes(10**6))
     wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] > start_lsn + 6e6, "main2 has the log")
-    old_count = cluster.read_log(monitor).count("claiming epoch")
     cluster.kill_processes("main1")
     # The claim can end between two runs of `status`.
-    wait_for_log_line(cluster, monitor, "claiming epoch", old_count)
+    cluster.wait_for_status(lambda status: status["fence_epoch"] > old_epoch, "an epoch is claimed")
 
 
 def reach_activation(cluster, monitor):

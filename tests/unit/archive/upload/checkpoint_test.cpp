@@ -1,6 +1,8 @@
 // The upload of checkpoints, and the decision that one is due.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "archive/format/checkpoint_writer.h"
 #include "archive/format/object_upload.h"
 #include "archive/state/state_changes.h"

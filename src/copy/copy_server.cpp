@@ -216,7 +216,7 @@ void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uin
   };
   host_.run_job(read_extent, [=, this, path = found->path](Result<SharedBytes> bytes) {
     // The file may have been renamed, or released by another follower, during the read.
-    if (!bytes && find_extent(object, offset).value_or(Extent{}).path != path)
+    if ((!bytes || is_unrepairable) && find_extent(object, offset).value_or(Extent{}).path != path)
       return start_read(object, offset, byte_count, handler);
     if (!bytes) report_damage(object, offset);
     handler(std::move(bytes));

@@ -4,7 +4,6 @@
 
 #include "base/mutation.h"
 #include "copy/file_writer.h"
-#include "copy/old_log.h"
 
 namespace sitelog::replication {
 namespace {
@@ -42,7 +41,6 @@ Result<LsnRanges> load_missing_log(env::FileSystem& file_system, const path& log
 
 Result<> save_missing_log(env::FileSystem& file_system, const path& log_directory, const LsnRanges& ranges) {
   if (ranges.empty()) {
-    SITELOG_RETURN_IF_ERROR(remove_files_with_suffix(file_system, log_directory, kUnverifiedExtension));
     SITELOG_RETURN_IF_ERROR(remove_file_if_present(file_system, log_directory / kFileName));
     return file_system.sync_directory(log_directory);
   }

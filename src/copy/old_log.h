@@ -5,7 +5,7 @@
 
 namespace sitelog::replication {
 
-// Of a segment of the old log in which no frame boundary is known. The backfill removes it when it ends.
+// Of a segment of the old log in which no frame boundary is known. Only the operator removes it.
 inline constexpr std::string_view kUnverifiedExtension = ".unverified";
 
 // Blocks. Invariant: afterwards the complete `copy`, which ends at `end_lsn`, durably holds every byte of

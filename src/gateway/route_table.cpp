@@ -128,7 +128,9 @@ std::optional<std::uint32_t> RouteTable::select_node(const Operation& operation,
 
 std::uint64_t RouteTable::get_candidate_mask(const Operation& operation) const {
   if (operation.target == Operation::Target::kScanNode) return reporting_mask_;
-  return operation.target == Operation::Target::kLogHolder ? current_mask_ : readable_mask_;
+  if (operation.target != Operation::Target::kLogHolder) return readable_mask_;
+  // Without a primary no standby is current, but each still has its log.
+  return primary_index_ ? current_mask_ : current_mask_ | readable_mask_;
 }
 
 std::optional<std::uint32_t> RouteTable::select_candidate(const Operation& operation,

@@ -26,12 +26,10 @@ LIGHT_SCRIPTS = [
 HEAVY_SCRIPTS = [
     "archive/backup-calls-skipped-payloads-archived",
     "archive/promote-hangs-on-silent-location",
-    "archive/restored-payloads-count-as-protected",
     "archive/silent-name-server-blocks-archive-reads",
     "archive/silent-s3-address-disables-location",
     "archive/slow-link-rotates-uploaders",
     "archive/slow-location-blocks-reads-of-healthy-one",
-    "archive/verify-passes-after-skip-of-lost-objects",
     "failover/cut-off-primary-outranks-received-standbys",
     "failover/lagging-standby-keeps-cut-off-primary",
     "failover/lost-name-server-erases-addresses",

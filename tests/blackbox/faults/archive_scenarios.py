@@ -193,6 +193,11 @@ def damage_archived_object(injector: Injector) -> None:
     lsn = transfers[injector.generator.choice(indexes)].get_lsn()
     end_lsn = min(end_lsn for end_lsn, _ in objects if end_lsn >= lsn)
     start_lsn = max((other_lsn for other_lsn, _ in objects if other_lsn < end_lsn), default=0)
+    # Otherwise a node checks the object before it trims, and refills it before the command.
+    write_batches(injector, 4)
+    injector.wait_for_status(
+        lambda status: all((node["log_start_lsn"] or 0) >= end_lsn for node in status["nodes"]),
+        TRIM_TIMEOUT_SECONDS)
     # After a forced promotion, two branches can have an object with this log.
     names = [name for other_lsn, name in objects if other_lsn == end_lsn]
     indexes = [index for index in indexes if start_lsn < transfers[index].get_lsn() <= end_lsn]

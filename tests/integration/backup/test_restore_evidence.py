@@ -35,7 +35,8 @@ def write_filler(connection, mebibytes):
 def replace_location(cluster, site):
     """Returns a file that keeps the replacement from accepting log objects."""
     replacement = cluster.directory / "replacement"
-    blocking_path = replacement / get_archive_status(cluster)["branch"] / "log"
+    branch = wait_until(lambda: get_archive_status(cluster).get("branch"), "archiving has started")
+    blocking_path = replacement / branch / "log"
     blocking_path.parent.mkdir(parents=True)
     blocking_path.touch()
     (cluster.directory / "archive" / site).rename(cluster.directory / "lost")

@@ -141,7 +141,7 @@ TEST_F(RebuildDirectoryTest, RebuildKeepsTheFramesOfTheFaultyRange) {
   EXPECT_THAT(list_lost_frames(), ElementsAre(1, 9));
 }
 
-TEST_F(RebuildDirectoryTest, FramesAfterTheLastValidOneStayInAFileUntilTheBackfillEnds) {
+TEST_F(RebuildDirectoryTest, FramesAfterTheLastValidOneStayInAFileBeyondTheBackfill) {
   damage_frame(1);
   open_log(Lsn{});
   is_on_history_ = [](const log::Frame& frame) {
@@ -152,7 +152,7 @@ TEST_F(RebuildDirectoryTest, FramesAfterTheLastValidOneStayInAFileUntilTheBackfi
   EXPECT_EQ(log_->get_missing_ranges().at(0).begin, get_frame_lsn(kOldFrameCount - 2));
   EXPECT_NE(count_files(kUnverifiedExtension), 0);
   get_or_throw(save_missing_log(file_system_, "/data/log", {}));
-  EXPECT_EQ(count_files(kUnverifiedExtension), 0);
+  EXPECT_NE(count_files(kUnverifiedExtension), 0);
 }
 
 TEST_F(RebuildDirectoryTest, NewLogContinuesAFaultyRangeThatEndsBeyondTheCopy) {

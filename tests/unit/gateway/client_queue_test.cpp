@@ -241,6 +241,20 @@ TEST_F(ClientQueueClusterTest, TrimmedComesFromTheNodeThatKeepsTheMostLog) {
   EXPECT_EQ(take_replies(), "-TRIMMED 100\r\n");
 }
 
+TEST_F(ClientQueueTest, EveryStandbyIsAskedForTrimmedLogWhileThereIsNoPrimary) {
+  for (std::uint32_t index = 0; index < 3; ++index)
+    set_node(index, /*epoch=*/1, /*is_primary=*/false, /*is_current=*/false);
+  for (int count = 0; count < 100; ++count) routes_.measure_lag();
+  add_command({"READONLY"});
+  add_command({"LOG.READ", "0-0"});
+  for (const std::uint64_t lsn : {300, 100, 200}) {
+    ASSERT_EQ(take_replies(), "");
+    answer_attempt({.verdict = Verdict::kTrimmed},
+                   fmt::format("{}-TRIMMED {}\r\n", view_bytes(Lsn{lsn}), lsn));
+  }
+  EXPECT_EQ(take_replies(), "-TRIMMED 100\r\n");
+}
+
 TEST_F(ClientQueueClusterTest, StandbyAnswersForAPrimaryThatLacksThePayload) {
   add_command({"TRANSFER.RESOLVE", "t"});
   answer_attempt({.position = make_position(1, 50), .verdict = Verdict::kUnreadable}, "-TRYAGAIN\r\n");

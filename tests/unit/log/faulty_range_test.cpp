@@ -45,6 +45,7 @@ TEST_F(FaultyRangeTest, RepairContinuesBeyondTheNamedEndOfACopiedLastSegment) {
   reopen_log();
   ASSERT_EQ(log_->get_max_end_lsn(), Lsn::max());
   EXPECT_EQ(repair_faulty_range(), 31);
+  ASSERT_TRUE(log_->read_frames(Lsn{40'000}, kKiB));
   expect_log_range(0, appended_bytes_.size());
   file_system_.lose_power();
   reopen_log();

@@ -41,8 +41,8 @@ endfunction()
 
 # These take minutes with a sanitizer.
 set(replication_test_shard_count 4)
-set(node_test_shard_count 2)
-set(store_test_shard_count 4)
+set(node_test_shard_count 4)
+set(store_test_shard_count 8)
 
 # unit/golden/ covers the formats of all modules.
 add_library(sitelog_golden INTERFACE)

@@ -19,6 +19,6 @@ Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, it
 | Catch-up | [Bandwidth](decisions/catch-up.md), [yielding](decisions/catch-up-yielding.md), [lag](decisions/standby-lag.md), [flow control](decisions/flow-control.md), [site relay](decisions/site-relay.md), [retention and rebuild](decisions/retention-and-rebuild.md), [complete copies](decisions/complete-copies.md), [evidence before a deletion](decisions/deletion-needs-evidence.md), [copy engine](decisions/copy-engine.md), [discards](decisions/catch-up-discards.md) |
 | Operation | [Backup](decisions/backup-and-restore.md), [verification](decisions/online-verification.md), [metrics and status](decisions/visibility.md), [settings](decisions/cluster-settings.md), [reports](decisions/operator-reports.md), [their evidence of each copy](decisions/reports-need-evidence.md), [operator statements](decisions/operator-statements.md), [feature levels](decisions/feature-levels.md), [golden bytes](decisions/golden-bytes.md), [host maintenance and installation](decisions/host-maintenance.md) |
 | Archive | [Upload, trimming and reads](decisions/archive.md), [restore to a time](decisions/restore-to-a-time.md), [a site's return](decisions/site-return.md), [lost payloads](decisions/lost-payloads.md), [the check before a trim](decisions/archive-trim-evidence.md), [gaps](decisions/archive-gaps.md), [when a checkpoint is due](decisions/archive-checkpoints.md), [what a location can restore](decisions/restorable-ranges.md) |
-| Test tools | [Build speed](decisions/build-speed.md), [simulator](decisions/simulator.md), [its oracles and mutations](decisions/simulator-oracles.md), [black-box check](decisions/black-box-check.md), [local cluster](decisions/local-cluster.md), [link emulator](decisions/link-emulator.md), [load generator](decisions/load-generator.md), [simulated executor](decisions/simulated-executor.md) |
-| Audits | For 0.5.0, [the review of the fixes](audits/review-of-data-and-answers-0.5.0.md), [the changed tests](audits/changed-tests-0.5.0.md), [the testers' leads](audits/leads-0.5.0.md), and the leads from reviews of [rebuilds](audits/leads-rebuild-0.5.0.md), [the archive](audits/leads-archive-0.5.0.md) and [the gateway, with a design for log time](audits/leads-gateway-0.5.0.md); [the state of 0.4.0](audits/state-of-0.4.0.md), [the final record](audits/final-record.md), [three new readers](audits/new-reader.md), [outside assumptions of 0.4.0](audits/assumptions-0.4.0.md), [the last changed tests](audits/changed-tests-final.md), the earlier states after [the new recovery](audits/state-after-new-recovery.md), [silent failures](audits/state-after-silent-failures.md) and [throughput](audits/state-after-throughput.md), [the archive](audits/archive.md), [the store and a site's return](audits/store-and-site-return.md), [operations](audits/operations.md), [their changed tests](audits/changed-tests-archive.md), [silent failures](audits/silent-failures.md), [their review](audits/silent-failures-review.md), [their changed tests](audits/changed-tests-silent-failures.md), [ledger](audits/ledger.md), [its changed tests](audits/changed-tests-ledger.md), [promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
+| Test tools | [Build speed](decisions/build-speed.md), [CI time](decisions/ci-time.md), [simulator](decisions/simulator.md), [its oracles and mutations](decisions/simulator-oracles.md), [black-box check](decisions/black-box-check.md), [local cluster](decisions/local-cluster.md), [link emulator](decisions/link-emulator.md), [load generator](decisions/load-generator.md), [simulated executor](decisions/simulated-executor.md) |
+| Audits | For 0.5.0, [the state of the work](audits/state-of-0.5.0.md), [the review of the fixes](audits/review-of-data-and-answers-0.5.0.md), [the changed tests](audits/changed-tests-0.5.0.md), [the testers' leads](audits/leads-0.5.0.md), and the leads from reviews of [rebuilds](audits/leads-rebuild-0.5.0.md), [the archive](audits/leads-archive-0.5.0.md) and [the gateway, with a design for log time](audits/leads-gateway-0.5.0.md); [the state of 0.4.0](audits/state-of-0.4.0.md), [the final record](audits/final-record.md), [three new readers](audits/new-reader.md), [outside assumptions of 0.4.0](audits/assumptions-0.4.0.md), [the last changed tests](audits/changed-tests-final.md), the earlier states after [the new recovery](audits/state-after-new-recovery.md), [silent failures](audits/state-after-silent-failures.md) and [throughput](audits/state-after-throughput.md), [the archive](audits/archive.md), [the store and a site's return](audits/store-and-site-return.md), [operations](audits/operations.md), [their changed tests](audits/changed-tests-archive.md), [silent failures](audits/silent-failures.md), [their review](audits/silent-failures-review.md), [their changed tests](audits/changed-tests-silent-failures.md), [ledger](audits/ledger.md), [its changed tests](audits/changed-tests-ledger.md), [promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
 | Measurements | [The final results of 0.4.0](measurements/results-final.md), [3 TB](measurements/three-terabytes.md), [results after the work on throughput](measurements/results-throughput.md), [where the time goes](measurements/time-breakdown.md), [the tail at 150,000/s](measurements/tail-latency-at-150000.md), [results of 0.4.0](measurements/results-0.4.0.md), [failure gaps, first pass](measurements/failure-gaps-first-pass.md), [separate machines](measurements/separate-machines-0.4.0.md), [baseline](measurements/baseline.md), [PostgreSQL and Valkey](measurements/comparisons.md), [a shared disk](measurements/shared-disk-measurements.md), [the request path](measurements/request-measurements.md) |

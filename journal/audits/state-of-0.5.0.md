@@ -13,7 +13,16 @@ All testers and reviewers were models. The code is that of commit a3f54bc1, on w
 
 The README lists 61 open bugs, because it also has older ones and new finds. The scripts of 29 are in `tests/reproductions/`. Four of those run in CI, and the others with `SITELOG_HEAVY_REPRODUCTIONS=1`. Most of the remaining bugs have no test that is expected to fail, among them N4, N10, N11, N18, N19, both clock cases and both crashes.
 
-The last runs of the scripts and of new simulator seeds had not finished when this was written.
+On that commit, 40 of the 41 scripts of lost data and 26 of the 27 of wrong answers passed, in one run. The script of N16 still reports its bug, because it passes `--since` where the manual now has `--after`; `test_commands_agree_on_an_archive_that_starts_late` replaces it. The fixed hangs and reports ran only on their authors' builds.
+
+## New simulator seeds
+
+**19,996 of 20,000 passed,** with 5,998 of the 6,000 that have archives. The four failures are undiagnosed, and replay only on a3f54bc1. Each violates an oracle that this round added or tightened.
+
+| Seeds | Violation |
+|---|---|
+| 27110002294 | **Take this first.** "The installation of a copy has deleted the intact payload at lsn=67487", right after `replaced the store by a verified copy` |
+| 27110008461, 1000027101996, 1000027105641 | `LOG.READ` on a `replayed` standby ended about 100 bytes before a confirmed LSN that the node had acknowledged |
 
 ## New finds
 

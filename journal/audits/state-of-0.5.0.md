@@ -58,3 +58,10 @@ Reviews by reading added [about 25 leads](leads-0.5.0.md) on [rebuilds](leads-re
 - [The review](review-of-data-and-answers-0.5.0.md) lists what is left of lost data and wrong answers. It rejects the arguments for N18, and in part for N4, N10, N11 and N19. N9 and N12 have no proof, and the black-box check lacks both new invariants.
 - One tester once saw `archive skip` give up log that the nodes still had. It has no script.
 - [The proposal for overload](../decisions/overload-proposal.md) is unmeasured.
+
+## First reading of the four seeds
+
+Neither guess has been tried.
+
+- In seed 27110002294, node4's store was marked as damaged, and the node replaced it with node0's checkpoint at LSN 73469. It kept its log. The payload is below that LSN, so it was probably only in the old store, and node0's checkpoint refers to it in log that node4 lacks. Check whether it is then in node4's list of missing log, and whether another node has it.
+- The three `LOG.READ` pages end 96 to 112 bytes short, which is about one record. `Reader::read_log` awaits the acknowledged log unless the page is full. So check whether the page was full, and whether it reports its last transaction or the state that it read.
